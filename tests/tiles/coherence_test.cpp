@@ -68,6 +68,11 @@ TEST(TiledArrays, RaceCheckFindsAMissingBarrier) {
 }
 #endif
 
+TEST(TiledArrays, GatherSeesUncommittedWritesOfItsRank) {
+  for (const char* storage : {"sparse", "compact"})
+    expect_success(run_job(build_options(2, {"own_writes", storage})));
+}
+
 TEST(TiledArrays, GatherGivesNanForACellWithoutOwner) {
   expect_success(run_job(build_options(2, {"unowned"})));
 }

@@ -26,6 +26,7 @@ TEST(WrongDeclaration, ResultOfAnUndeclaredCellNamesThatCell) {
   const std::string message =
       "rank 1: cell [7, 1500] of tiled array \"depth\" depends on cell [7, 1498] of tiled array";
   expect_error(build_access("copy", "1498"), message);
+  expect_error(build_options(2, {"gather_undeclared"}), message);
   expect_error(build_access("add", "1498", TDM_COMPACT | TDM_ALLOW_INVALID_OPERATIONS), message);
   expect_error(build_access("add", "1498", 0, "access_float"),
                "rank 1: cell [7, 1500] of tiled array \"depth\" depends on a cell that is outside");

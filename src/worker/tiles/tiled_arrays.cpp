@@ -135,16 +135,33 @@ const Window& TiledArrays::get_window(const void* array, const char* parameter) 
       "{} {} was not returned by tdm_map_tiled_array, or has been freed", parameter, array));
 }
 
-const Window& TiledArrays::prepare_source(const void* array, const char* parameter) {
+const Window& TiledArrays::look_up_window(const void* array, const char* parameter) {
   const std::scoped_lock lock(mutex_);
-  const Window& window = get_window(array, parameter);
-  close_windows();
-  return window;
+  return get_window(array, parameter);
+}
+
+// `buffer` may be in a window, so the copy runs without the mutex.
+void TiledArrays::read_cells(const Window& window, const CellSet& cells, const Placement& placement,
+                             std::byte* buffer) {
+  std::unique_lock lock(mutex_);
+  const std::vector<bool> written_chunks = window.list_written_chunks();
+  lock.unlock();
+  try {
+    window.gather_cells(cells, placement, buffer, written_chunks);
+  } catch (const PoisonError& error) {
+    lock.lock();
+    throw_violation(error);
+  }
+}
+
+void TiledArrays::throw_violation(const PoisonError& error) {
+  throw TileViolation(fmt::format("{} depends on {}", error.what(),
+                                  describe_location(error.location.value_or(kAddressSpaceSize))));
 }
 
 void TiledArrays::gather_cells(const void* array, const tdm_slice* slices,
                                std::span<std::byte> buffer) {
-  const Window& window = prepare_source(array, "array");
+  const Window& window = look_up_window(array, "array");
   const CellSet cells = parse_slices(window.get_layout().get_tiling().get_tile(), slices);
   const size_t element_size = window.get_array().element.size_bytes;
   if (buffer.size() != count_cells(cells) * element_size) {
@@ -153,14 +170,14 @@ void TiledArrays::gather_cells(const void* array, const tdm_slice* slices,
                     count_cells(cells), element_size));
   }
   if (buffer.empty()) return;
-  const StoredArray stored_array = window.get_stored_array();
-  if (!stored_array.are_all_owned(cells)) fill_unowned_cells(buffer.data(), buffer.size());
-  stored_array.gather_cells(cells, Placement(cells), buffer.data());
+  if (!window.get_stored_array().are_all_owned(cells))
+    fill_unowned_cells(buffer.data(), buffer.size());
+  read_cells(window, cells, Placement(cells), buffer.data());
 }
 
 void TiledArrays::copy_array(const void* source, void* destination) {
-  const Window& source_window = prepare_source(source, "source");
-  const Window& target_window = prepare_source(destination, "destination");
+  const Window& source_window = look_up_window(source, "source");
+  const Window& target_window = look_up_window(destination, "destination");
   const Tile& source_tile = source_window.get_layout().get_tiling().get_tile();
   const Tile& tile = target_window.get_layout().get_tiling().get_tile();
   const ElementType element = target_window.get_array().element;
@@ -178,7 +195,7 @@ void TiledArrays::copy_array(const void* source, void* destination) {
     fill_unowned_cells(buffer + run.target_offset * element.size_bytes,
                        run.count * element.size_bytes);
   });
-  source_window.get_stored_array().gather_cells(tile.owned_cells, placement, buffer);
+  read_cells(source_window, tile.owned_cells, placement, buffer);
 }
 
 void TiledArrays::abandon_restored_memory() {
@@ -333,8 +350,7 @@ void TiledArrays::pack_windows() {
       }
     }
   } catch (const PoisonError& error) {
-    throw TileViolation(fmt::format("{} depends on {}", error.what(),
-                                    describe_location(error.location.value_or(kAddressSpaceSize))));
+    throw_violation(error);
   } catch (const std::invalid_argument& error) {
     throw TileViolation(error.what());
   }

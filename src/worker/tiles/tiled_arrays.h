@@ -77,9 +77,12 @@ class TiledArrays {
   void close_windows();
   void pack_windows();
   std::string describe_location(size_t location);
+  [[noreturn]] void throw_violation(const PoisonError& error);
 
-  // Returns the window of `array`, whose region then has the rank's own writes.
-  const Window& prepare_source(const void* array, const char* parameter);
+  const Window& look_up_window(const void* array, const char* parameter);
+  // The cells include the rank's uncommitted writes.
+  void read_cells(const Window& window, const CellSet& cells, const Placement& placement,
+                  std::byte* buffer);
   std::byte* map_array_region(const std::string& name, const WindowLayout& layout,
                               ElementType element);
   std::byte* get_base_address() const;

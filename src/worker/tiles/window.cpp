@@ -147,6 +147,45 @@ size_t Window::map_chunk(size_t index, Access access) {
   return 2 * chunk.pages.size();
 }
 
+std::vector<bool> Window::list_written_chunks() const {
+  std::vector<bool> written_chunks(states_.size());
+  for (const size_t index : open_chunks_)
+    written_chunks[index] = states_[index].access == Access::write;
+  return written_chunks;
+}
+
+// Packing those chunks instead would store the transient values of other threads in the region.
+void Window::gather_cells(const CellSet& cells, const Placement& placement, std::byte* buffer,
+                          const std::vector<bool>& written_chunks) const {
+  get_stored_array().gather_cells(cells, placement, buffer);
+  const CellSet own_cells = intersect_cells(cells, layout_.get_tiling().get_tile().owned_cells);
+  if (count_cells(own_cells) == 0 ||
+      std::find(written_chunks.begin(), written_chunks.end(), true) == written_chunks.end()) {
+    return;
+  }
+  const std::byte* const window = memory_->get_read_only_alias() + get_shift_size();
+  const auto copy_page_part = [&](size_t offset, std::byte* target, size_t size) {
+    if (!written_chunks[chunks_.find_chunk(offset).value()]) return;
+    if (const auto poison_offset =
+            copy_numbers({window + offset, size}, get_number_size(), target, nullptr)) {
+      offset += *poison_offset;
+      throw PoisonError(describe_byte(offset),
+                        find_poison_location({window + offset, get_number_size()}));
+    }
+  };
+  const size_t element_size = array_.element.size_bytes;
+  for_each_cell_run(own_cells, layout_.get_placement(), placement, [&](const CellRun& run) {
+    size_t offset = layout_.get_array_offset() + run.source_offset * element_size;
+    std::byte* target = buffer + run.target_offset * element_size;
+    for (const size_t end = offset + run.count * element_size; offset < end;) {
+      const size_t size = std::min(end - offset, kPageSize - offset % kPageSize);
+      copy_page_part(offset, target, size);
+      offset += size;
+      target += size;
+    }
+  });
+}
+
 void Window::evict_chunks() {
   for (size_t index = 0; index < states_.size(); ++index) {
     ChunkState& state = states_[index];

@@ -63,6 +63,13 @@ class Window {
   size_t open_chunk(size_t index, bool is_write, uint64_t checkpoint_count);
   bool is_open() const { return !open_chunks_.empty(); }
   bool is_chunk_filled(size_t index) const { return states_[index].is_filled; }
+  // Has a flag for each chunk that is open for writing. Such a chunk stays open until
+  // close_chunks().
+  std::vector<bool> list_written_chunks() const;
+  // Like StoredArray::gather_cells(), with the rank's unpacked writes in `written_chunks`. Other
+  // threads may be writing other cells. Throws PoisonError.
+  void gather_cells(const CellSet& cells, const Placement& placement, std::byte* buffer,
+                    const std::vector<bool>& written_chunks) const;
   // Frees the memory of the chunks that are neither open for writing nor frequently opened.
   void evict_chunks();
   // Makes the open chunks fault again, which joins their kernel mappings.

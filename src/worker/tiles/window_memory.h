@@ -42,6 +42,8 @@ class WindowMemory {
 
   // The writable alias. It lacks the pages that move_pages() has given to the program.
   std::byte* get_alias() const { return get_mapping(WindowAccess::write); }
+  // It lacks only the pages that move_pages() has given to the program for reading.
+  const std::byte* get_read_only_alias() const { return get_mapping(WindowAccess::read); }
   // Private memory of `twin_size` bytes.
   std::byte* get_twin() const { return scratch_.data() + size_ / kPageSize; }
 

@@ -195,6 +195,39 @@ void gather_unowned_cell(const Arguments&) {
   expect_true(values[0] == 0 && std::isnan(values[1]) && values[2] == 0, "NaN in the gap");
 }
 
+// Only the chunks of the last rows have uncommitted writes.
+void gather_own_writes(const Arguments& arguments) {
+  const Grid<> grid(arguments.at(0) == "compact" ? TDM_COMPACT : 0);
+  for (size_t row = 0; row < kRowCount; ++row) grid.get_cell(row, grid.own_column) = 1;
+  tdm_wait_barrier();
+  const size_t first_row = kRowCount / 2;
+  const size_t column = tdm_get_rank() == 0 ? kMiddle - 2 : kMiddle + 1;
+  for (size_t row = first_row; row < kRowCount; ++row) grid.get_cell(row, column) = 2;
+  const size_t first_column = tdm_get_rank() == 0 ? column : kMiddle - 1;
+  const std::array<tdm_slice, 2> slices{{{0, kRowCount, 1}, {first_column, first_column + 3, 1}}};
+  std::vector<double> values(3 * kRowCount);
+  tdm_gather_cells(grid.cells, slices.data(), values.data(), values.size() * sizeof(double));
+  for (size_t index = 0; index < values.size(); ++index) {
+    const bool is_new_column = first_column + index % 3 == column;
+    expect_true(values[index] == (!is_new_column           ? 1
+                                  : index / 3 >= first_row ? 2
+                                                           : 0),
+                "the committed or the rank's own value");
+  }
+}
+
+// The cell is correct again at the next synchronization.
+void gather_undeclared_value(const Arguments&) {
+  const Grid<> grid;
+  if (tdm_get_rank() != 1) return;
+  pass_checked_accesses(grid.get_cell(7, kMiddle));
+  grid.get_cell(7, kMiddle) = grid.get_cell(7, kMiddle - 2);
+  const std::array<tdm_slice, 2> slices{{{7, 8, 1}, {kMiddle, kMiddle + 1, 1}}};
+  double value = 0;
+  tdm_gather_cells(grid.cells, slices.data(), &value, sizeof value);
+  grid.get_cell(7, kMiddle) = 0;
+}
+
 // Each cell has its own offset as its value, until the file "stop" exists.
 void number_cells(const Arguments&) {
   const Grid<float> grid(TDM_COMPACT);
@@ -407,6 +440,8 @@ Scenarios list_column_scenarios() {
           {"transfer", transfer_rows},
           {"barrier_results", keep_barrier_results},
           {"dry_land", leave_dry_land},
+          {"own_writes", gather_own_writes},
+          {"gather_undeclared", gather_undeclared_value},
           {"unowned", gather_unowned_cell},
           {"numbers", number_cells},
           {"constant", read_constant_cell},
