@@ -1,5 +1,6 @@
 // The evidence by which a rollback tells the job's bytes from those of other programs. A process
-// appends a durable intent to its file B-ID.intents before each change of a file's contents.
+// appends an intent to its file B-ID.intents before each change of a file's contents. It is durable
+// by then, unless the changed file is on the host's own disk.
 #pragma once
 
 #include "common/undo_record.h"

@@ -49,6 +49,8 @@ class RefusalTest(ResumeTestCase):
         self.crash_job(4)
         self.expect_exit(self.resume_job(2, "--ignore-images"), 1, "TDM_RESUMABLE, so the program")
         self.assertEqual(list(SNAPSHOT_DIRECTORY.glob("rolled-back*")), [])
+        self.expect_exit(self.resume_job(2), 0)
+        self.expect_exact_files()
 
     @run_in_sandbox
     def test_trial_restore_precedes_rollback(self):

@@ -331,6 +331,7 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
     if (!error.empty()) return end_job(1, error);
     membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints,
                                    workers_.get_setup_time(rank));
+    processes_.handle_initialization(*initialize);
     if (initialize->takes_checkpoints) replays_.add_worker(rank, workers_.has_replayed(rank));
   } else if (const auto* stage = std::get_if<StageRequest>(&request)) {
     staged_bytes_ += stage->diff.bytes.size();

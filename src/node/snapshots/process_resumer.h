@@ -34,7 +34,8 @@ class ProcessResumer {
   // cancel_start() precedes that or another job has superseded this one.
   void lock_journal(Rank rank, std::function<void()> on_locked);
   bool has_images() const { return resume_point_.get_id().has_images != 0; }
-  // Precedes each start of a rank unless has_images(). `own_journal` is that of this job.
+  // Follows the initialization of a rank that can use a snapshot's memory alone. `own_journal` is
+  // that of this job.
   void record_start_in_main(const UndoDirectory& own_journal);
   // Precedes open_image(). It compares the files on this host's own disk with the snapshot, once.
   void check_local_files(std::function<void(std::string reason)> on_change);

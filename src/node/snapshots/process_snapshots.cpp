@@ -60,6 +60,12 @@ void ProcessSnapshots::begin_snapshot(uint64_t barrier_count) {
   exporter_.begin_snapshot(barrier_count, components_.snapshots.get_journal());
 }
 
+// Another program fails in tdm_init_worker(), and the snapshot's processes can still continue.
+void ProcessSnapshots::handle_initialization(const InitializeRequest& request) {
+  if (!request.needs_snapshot_image)
+    resumer_.record_start_in_main(components_.snapshots.get_journal());
+}
+
 void ProcessSnapshots::remove_worker(Rank rank) {
   exporter_.remove_worker(rank);
   resumer_.cancel_start(rank);
@@ -75,11 +81,7 @@ bool ProcessSnapshots::starts_from_image(Rank rank) const {
 bool ProcessSnapshots::try_open_image(
     Rank rank, const WorkerStart& start,
     std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
-  if (start.replay) return false;
-  if (!resumer_.has_images()) {
-    resumer_.record_start_in_main(components_.snapshots.get_journal());
-    return false;
-  }
+  if (start.replay || !resumer_.has_images()) return false;
   const auto open_image = [=, this,
                            token = std::weak_ptr(fetches_[rank] = std::make_shared<bool>())] {
     if (token.expired()) return;

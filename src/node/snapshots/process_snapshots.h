@@ -32,6 +32,7 @@ class ProcessSnapshots {
   void handle_configuration(const Configuration& configuration);
   // See SnapshotHost::begin_snapshot().
   void begin_snapshot(uint64_t barrier_count);
+  void handle_initialization(const InitializeRequest& request);
   void remove_worker(Rank rank);
 
   // Whether the rank has only its image, because it has had no effect in this job.

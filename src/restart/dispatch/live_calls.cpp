@@ -268,7 +268,8 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
 std::optional<struct stat> find_path_status(const Call& call) {
   struct stat status {};
   if (call_kernel(SYS_newfstatat, call.get_directory(), call.get_path(), &status,
-                  AT_SYMLINK_NOFOLLOW) != 0) {
+                  AT_SYMLINK_NOFOLLOW) != 0 ||
+      is_hidden_path(call)) {
     return std::nullopt;
   }
   return status;

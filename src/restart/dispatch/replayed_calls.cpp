@@ -13,6 +13,7 @@
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/files/host_paths.h"
+#include "restart/files/kept_directories.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
 #include "restart/files/scratch_directory.h"
@@ -225,6 +226,7 @@ long execute_intent(Call call, const CallRecord& intent) {
   if (call.effect == Effect::remove_path && was_possible && is_source_superseded(call, intent)) {
     return 0;
   }
+  if (const std::optional<long> result = execute_in_hidden_directory(call)) return *result;
   const long result = call.execute_call();
   const bool is_creation = (call.get_open_flags() & O_CREAT) != 0 && !intent.did_path_exist;
   return result == -EACCES && is_creation ? reopen_created_file(call) : result;

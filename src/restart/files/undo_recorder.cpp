@@ -178,15 +178,18 @@ void UndoRecorder::cancel_records() {
 void UndoRecorder::record_intent(const Call& call, int descriptor) {
   intent_ = describe_intent(call, descriptor);
   if (intent_ && intent_->size == INT64_MAX && intent_->offset == 0) {
-    if (unchecked_files_.insert(intent_->identity).second) write_intent(*intent_);
+    if (unchecked_files_.insert(intent_->identity).second) write_intent(*intent_, descriptor);
     intent_.reset();
   }
-  if (intent_) write_intent(*intent_);
+  if (intent_) write_intent(*intent_, descriptor);
 }
 
-void UndoRecorder::write_intent(const UndoIntent& intent) {
+void UndoRecorder::write_intent(const UndoIntent& intent, int descriptor) {
   writer_.add_intent(intent, position_.barrier_count);
-  check_result(writer_.write_intents(/*is_durable=*/true), "a write");
+  // After a crash of this host, no rollback changes a file on its own disk.
+  const bool is_durable = !is_on_host_local_file_system(descriptor);
+  if (const long result = writer_.write_intents(is_durable); result != 0)
+    check_result(result, read_descriptor_path(descriptor));
 }
 
 void UndoRecorder::record_write(const Call& call) {
@@ -237,15 +240,17 @@ void UndoRecorder::record_creation(const Call& call) {
     record.change_time_ns = to_nanoseconds(status.stx_ctime);
     if (is_exempt_path(record.other_path) ||
         get_descriptor_status(source.get()).status.st_nlink == 0)
-      write_intent(describe_unchecked_file(source.get()));
+      write_intent(describe_unchecked_file(source.get()), source.get());
   }
   append_record(std::move(record));
 }
 
 void UndoRecorder::record_import(const std::string& source, const std::string& target) {
   const struct statx status = read_status(source);
-  if (S_ISREG(status.stx_mode))
-    return write_intent(describe_unchecked_file(Handle(source, O_PATH).get()));
+  if (S_ISREG(status.stx_mode)) {
+    const Handle file(source, O_PATH);
+    return write_intent(describe_unchecked_file(file.get()), file.get());
+  }
   append_record(
       {.action = UndoAction::remove_tree, .path = target, .identity = get_inode_identity(status)});
 }

@@ -48,7 +48,7 @@ class UndoRecorder {
   // had no undo records.
   void record_import(const std::string& source, const std::string& target);
   void record_intent(const Call& call, int descriptor);
-  void write_intent(const UndoIntent& intent);
+  void write_intent(const UndoIntent& intent, int descriptor);
   // Lets the next change of the failed call's files have its own records.
   void cancel_records();
   // Returns an empty string if the file needs no record, or has an unknown name.

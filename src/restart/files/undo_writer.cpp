@@ -221,6 +221,8 @@ long UndoWriter::write_mark(uint64_t barrier_count, const char* extension,
   // An empty file needs no block of a full disk.
   if (result != 0) result = call_kernel(SYS_mknod, path.data(), S_IFREG | 0600, 0);
   if (result == 0) result = sync_journal();
+  // The publication of another job may have removed the journal meanwhile.
+  if (result == -ENOENT) return 0;
   // The mark suffices on a full disk.
   if (result == 0) {
     write_head(extension == std::string_view(kUnorderedExtension)
