@@ -5,7 +5,7 @@ Finding: `crash_after_resume_in_split_barrier_loses_rank`, by the fixer of the r
 - **Symptom.** A node crashes in the first step after a resume, and the job ends with `its first checkpoint is not complete`. Another resume works.
 - **Cause.** The image's log ends with outputs that follow the arrival. The rank takes no checkpoint before it has repeated them, and none afterwards
   while it has uncommitted writes. The previous release has this for outputs before the barrier's release.
-- **A regression, fixed.** The first version of the [cut](../decisions/snapshot-cut.md) extended it to all outputs inside the barrier, and 4 of 30 random
+- **A regression, fixed.** The first version of the [cut](../decisions/snapshot-cut.md) extended it to all outputs inside the barrier, and 4 of 27 random
   jobs ended so. A rank with uncommitted writes now makes its cut before its first logged call after the release. Test:
   `test_output_after_release_leaves_resumed_rank_protected`. The bug remains new for an output after the release that precedes the rank's first write.
 - **Not tried.** Installing the image and its log as the shard's selected checkpoint, which would close it.

@@ -87,6 +87,16 @@ class CutTest(ResumeTestCase):
         self.expect_exit(attempt, 0)
 
     @run_in_sandbox
+    def test_stop_after_write_of_thread_inside_split_barrier(self):
+        self.stop_and_resume("write_on_thread", {}, {})
+
+    @run_in_sandbox
+    def test_write_of_thread_after_snapshot_is_unverified(self):
+        self.select_program("write_on_thread")
+        self.crash_job(2, last_step=2)
+        self.expect_exit(self.resume_job(2), 1, "unverified: .*a thread other than the initial one")
+
+    @run_in_sandbox
     def test_stop_with_file_lock_inside_split_barrier(self):
         self.stop_and_resume("append_under_file_lock", {}, {})
 

@@ -19,6 +19,8 @@ struct UndoJournalOptions {
   bool (*is_job_ending)() = nullptr;
   // Makes the rank's SnapshotCut if one is due. Unless `is_urgent`, it may await a checkpoint.
   void (*cut_snapshot)(bool is_urgent) = nullptr;
+  // Whether the rank is inside that barrier, and cannot have made a cut there. Async-signal-safe.
+  bool (*precedes_cut)(uint64_t barrier_count) = nullptr;
 };
 
 // Starts the journal. A restored process calls it again, before its threads run.

@@ -84,7 +84,8 @@ class UndoJournal {
   void update_recorder(uint64_t generation, uint64_t barrier_count);
   void write_mark(uint64_t barrier_count, const char* extension, const FixedMessage& reason) const;
   // It has no effect unless the journal is on the own disk of one of several hosts.
-  void replicate_mark(const char* extension, const FixedMessage& reason) const;
+  void replicate_mark(uint64_t barrier_count, const char* extension,
+                      const FixedMessage& reason) const;
   void check_result(long result) const;
 
   const UndoJournalOptions options_;
@@ -103,6 +104,8 @@ class UndoJournal {
   // The generation of the last mark, and the arrival of the last one that preceded its release.
   std::atomic<uint64_t> marked_generation_ = UINT64_MAX;
   std::atomic<uint64_t> marked_arrival_count_ = 0;
+  // The arrival of the last mark that preceded its barrier's cut.
+  std::atomic<uint64_t> uncut_arrival_count_ = 0;
 };
 
 // Never destroyed: exit handlers make system calls too.
@@ -165,7 +168,7 @@ uint64_t UndoJournal::begin_call(const Call& call) {
   if (const auto failure = recorder_->record_call(position, call)) mark_incomplete(*failure);
   if (const auto record = recorder_->take_first_record()) {
     const auto& [path, is_shared] = *record;
-    replicate_mark(is_shared ? kRemoteExtension : kOwnExtension,
+    replicate_mark(arrival_count_, is_shared ? kRemoteExtension : kOwnExtension,
                    FixedMessage("the program changed {}", path));
   }
   return ++call_count_;
@@ -182,6 +185,15 @@ void UndoJournal::mark_incomplete(const FixedMessage& reason) {
   // The release may start a snapshot, which then has no generation yet.
   const bool is_released = is_barrier_released();
   const uint64_t generation = *options_.generation;
+  // Once the node has discarded the log, only a later checkpoint can be this barrier's image. That
+  // has the operation, which therefore concerns only earlier snapshots.
+  if (log_state.unprotected_log_number == log_state.log_number &&
+      !log_state.is_stopped_for_subprocess && options_.precedes_cut(arrival_count)) {
+    if (generation == marked_generation_ || arrival_count == uncut_arrival_count_) return;
+    write_mark(arrival_count - 1, kIncompleteExtension, reason);
+    uncut_arrival_count_ = arrival_count;
+    return;
+  }
   if (is_released ? generation == marked_generation_ : arrival_count == marked_arrival_count_)
     return;
   write_mark(arrival_count, kIncompleteExtension, reason);
@@ -192,12 +204,13 @@ void UndoJournal::mark_incomplete(const FixedMessage& reason) {
 void UndoJournal::write_mark(uint64_t barrier_count, const char* extension,
                              const FixedMessage& reason) const {
   check_result(writer_.write_mark(barrier_count, extension, reason.get_text()));
-  replicate_mark(kRemoteExtension, reason);
+  replicate_mark(barrier_count, kRemoteExtension, reason);
 }
 
-void UndoJournal::replicate_mark(const char* extension, const FixedMessage& reason) const {
+void UndoJournal::replicate_mark(uint64_t barrier_count, const char* extension,
+                                 const FixedMessage& reason) const {
   if (log_state.options.has_other_hosts && writer_.is_on_own_disk())
-    check_result(writer_.replicate_mark(arrival_count_, extension, reason.get_text(),
+    check_result(writer_.replicate_mark(barrier_count, extension, reason.get_text(),
                                         options_.is_job_ending));
 }
 

@@ -14,7 +14,7 @@ constexpr std::chrono::seconds kCutTimeout{5};
 void SnapshotCutter::record_initialization(const InitializeRequest& request,
                                            const Initialized& reply) {
   needs_image_ = request.needs_snapshot_image && request.takes_checkpoints;
-  arrival_count_ = reply.barrier_count;
+  first_arrival_count_ = arrival_count_ = reply.barrier_count;
 }
 
 bool SnapshotCutter::is_cut_due() const {

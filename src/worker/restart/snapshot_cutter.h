@@ -21,8 +21,12 @@ class SnapshotCutter {
   void record_arrival() { uncut_barrier_count_ = ++arrival_count_; }
   void record_departure() { uncut_barrier_count_ = 0; }
 
-  // Async-signal-safe.
+  // These two are async-signal-safe.
   bool is_cut_due() const;
+  // See UndoJournalOptions. An earlier process may have made the cut of the first barrier.
+  bool precedes_cut(uint64_t barrier_count) const {
+    return barrier_count > first_arrival_count_ && barrier_count == uncut_barrier_count_;
+  }
   // For the initial thread, while a cut is due: whether its first such call was long ago.
   bool is_cut_overdue();
   // Requires the mutex, for which the outputs of all threads of a protected rank wait. It does
@@ -34,6 +38,7 @@ class SnapshotCutter {
  private:
   WorkerContext& context_;
   bool needs_image_ = false;
+  uint64_t first_arrival_count_ = 0;
   uint64_t arrival_count_ = 0;
   // It is `arrival_count_` from an arrival until its cut or the departure, and otherwise 0.
   std::atomic<uint64_t> uncut_barrier_count_ = 0;

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import sys
+import threading
 import time
 
 import tidemark
@@ -97,6 +98,20 @@ def print_after_release(step, rank):
 
     cells = tidemark.map_array("cells", 1)
     repeat_in_split_barriers(step, rank, print_line, mark_departure)
+
+
+def write_on_thread(step, rank):
+    def append_line(barrier_name):
+        if rank != 1:
+            return
+        thread = threading.Thread(target=os.write, args=(descriptor, f"{barrier_name}\n".encode()))
+        thread.start()
+        thread.join()
+
+    descriptor = os.open(f"log-{step}-{rank}", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+    count = repeat_in_split_barriers(step, rank, append_line)
+    lines = os.pread(descriptor, 1 << 20, 0).decode().split()
+    assert lines == [f"{step}-{index + 1}" for index in range(count) if rank == 1], lines
 
 
 def main():
