@@ -34,6 +34,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [address-space](decisions/address-space.md) | Chunked views, resource limits and valgrind |
 | | [heap](decisions/heap.md) | The shared heap |
 | | [bindings](decisions/bindings.md) | Fortran and Python |
+| | [compiler-support](decisions/compiler-support.md) | Keeping compilers from using stale values after a barrier |
 | | [phases](decisions/phases.md) | Commits that a position does not describe, and resumes that do not fit |
 | Transport | [transport-connections](decisions/transport-connections.md) | Connections, resets and stalls |
 | | [overload](decisions/overload.md) | Handshakes and suspicions in a large job that is slow |
@@ -79,6 +80,8 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | Snapshots | [snapshots](decisions/snapshots.md) | Design and cost of snapshots on disk |
 | | [snapshot-local-disks](decisions/snapshot-local-disks.md) | Local disks, power loss and other worker counts |
 | | [process-snapshots](decisions/process-snapshots.md) | Process images, the undo journal, the stop and the fallback |
+| | [snapshot-lineage](decisions/snapshot-lineage.md) | One lineage owns a snapshot directory |
+| | [rollback-plan](decisions/rollback-plan.md) | A rollback that changes only what it has proved to be the job's |
 | | [file-states](decisions/file-states.md) | Checking the files and the undo journal at a resume |
 | | [images-on-local-disks](decisions/images-on-local-disks.md) | Process images and undo journals without a shared file system |
 | Launching | [launching](decisions/launching.md) | What survives the launcher |

@@ -1,3 +1,8 @@
+# Bugs
+
+Each file has one bug: who found it, its cause, its fix and its test. `tests/findings/states.txt` and the
+[known issues](../../docs/reference/known-issues.md) have the present state. The rest of this page is an earlier account.
+
 # The outcome of the fixes after b9f3803
 
 The counts are of scripts in `tests/findings`, not of causes. Many later scripts show a regression of a fix, or the rest of a partly fixed bug

@@ -26,7 +26,7 @@ int main(void) {
   if (tdm_get_rank() == 1) {
     const int descriptor = open("disk/records", O_WRONLY | O_CREAT, 0644);
     CHECK(descriptor >= 0);
-    for (char letter = 'a'; letter <= 'c'; ++letter) write_record(descriptor, letter);
+    for (int letter = 'a'; letter <= 'c'; ++letter) write_record(descriptor, (char)letter);
     CHECK(close(descriptor) == 0);
   }
   tdm_finalize_worker();
