@@ -9,6 +9,6 @@ recorded histories (both models).
 - **Fix.** The rank stays at its [cut](../decisions/snapshot-cut.md) until the barrier's grant, which a successful stop never sends.
 - **A wrong first version** made the cut before a file's change only if `is_recorded_thread` held. That flag is false while a call is being
   recorded, and the second finding still failed.
-- **A second cause** showed in 1 of 7 runs under load. A thread's write between the arrival and the cut marked the journal as incomplete for that
+- **A second cause** showed in 1 of 6 runs under load. A thread's write between the arrival and the cut marked the journal as incomplete for that
   barrier, although the checkpoint at the cut has the write. Such a mark now names the previous barrier.
 - **Tests.** The findings. `tests/resume/cut_test.py` has the second cause, and shows that a rank which stays at its cut blocks no other one.
