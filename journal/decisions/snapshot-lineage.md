@@ -17,4 +17,11 @@ never meets an old journal, and nothing has to be removed at the start. A public
 The lock and the ownership records stay common to all lineages. A second job that has tried a snapshot therefore delays the first one's resume until it ends, and it keeps
 writing records to its own journal.
 
+**Cost.** It was below the noise of a machine with a load average of 150. Three alternating pairs of 600 steps on two nodes, against 98936ca6:
+
+| Job | Before | After |
+|---|---|---|
+| A resumable program with snapshots back to back | 4.2, 4.4 and 3.9 s, with 115, 36 and 42 snapshots | 4.2, 4.3 and 4.4 s, with 82, 62 and 31 |
+| A plain program that appends in each step, without a snapshot | 5.5, 5.0 and 6.0 s | 6.0, 5.8 and 5.4 s |
+
 A node learns the lineage of a resume only from the plan, so the requests that precede it carry the ID. Workers read it from the node's shared state.
