@@ -17,7 +17,7 @@ An undo record said what a path had been, but nothing said who had made it what 
 - **No order within a write's overlaps was too weak.** The design accepted any write that a truncation overlaps. After `open(O_TRUNC)` and a shorter output, an older write would then
   have proved another program's append. The plan orders the writes of one process, and those of different processes by their barriers.
 - **A kept directory is hidden.** The design let the first `mkdir` return 0, and made the job unverified unless it recreated each file. `if absent: mkdir, write header` would never have reached
-  that `mkdir`. The ranks now get `ENOENT` for it and all below it until one of them creates it. A listing of its parent still has it.
+  that `mkdir`. The ranks now get `ENOENT` for it and all below it until one of them creates it. Listings of its parent omit it.
 - **An append needs no lock for its intent.** The intent has a lower bound of the offset, and the result has the offset. The plan searches the unproved bytes for an append without a result.
 - **Results are deferred** to the next intent or arrival, so a write costs one more write to the journal and not two.
 - **The rollback's own intents outlast it**, one barrier earlier. A later rollback to the previous generation discards the copies that this one has made.

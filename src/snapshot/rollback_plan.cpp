@@ -334,6 +334,10 @@ Decision RollbackPlanner::plan_removal(RollbackStep& step, const UndoRecord& rec
     vacate_path(step, record);
   } else if (tree_.is_empty(*file)) {
     tree_.set_entry(record.path, nullptr);
+  } else if (const fs::path path = (file->present_path / "").lexically_normal();
+             !file->present_path.empty() && path != fs::path(record.path) / "") {
+    // The reversal of a rename would move that program's files.
+    throw ForeignChange("another program has created a file in " + path.string());
   }
   return Decision::apply;
 }

@@ -175,11 +175,21 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
   return {};
 }
 
+// For getdents64() in a restored process. An empty result would end the program's listing.
+long read_visible_entries(const Call& call) {
+  for (;;) {
+    const std::optional<long> resumed_size = read_resumed_listing(call);
+    const long size = resumed_size ? *resumed_size : call.execute_call();
+    if (size <= 0) return size;
+    if (const long visible_size = omit_hidden_entries(call, size)) return visible_size;
+  }
+}
+
 // A restored program keeps its first process identifier, and the device numbers of its first host.
 long execute_with_translation(Call call) {
   if (call.effect == Effect::open) check_descriptor_path(call.get_path(), call.get_open_flags());
   if (!log_state.is_restored) return call.execute_call();
-  if (const std::optional<long> result = read_resumed_listing(call)) return *result;
+  if (call.number == SYS_getdents64) return read_visible_entries(call);
   if (const std::optional<long> result = execute_in_hidden_directory(call)) return *result;
   PathBuffer buffer;
   if (*call.get_path() != '\0') {

@@ -61,6 +61,25 @@ bool is_hidden_path(const Call& call) {
   return !find_mark(resolve_call_path(call)).empty();
 }
 
+long omit_hidden_entries(const Call& call, long size) {
+  if (!has_marks() || is_inside_library_heap()) return size;
+  const LibraryScope scope;
+  const std::string directory = read_descriptor_path(call.get_descriptor()) + "/";
+  auto* const entries = reinterpret_cast<char*>(call.arguments[1]);
+  long visible_size = 0;
+  dirent64 entry{};
+  for (long offset = 0; offset < size; offset += entry.d_reclen) {
+    std::memcpy(&entry, entries + offset, offsetof(dirent64, d_name));
+    if ((entry.d_type == DT_DIR || entry.d_type == DT_UNKNOWN) &&
+        !find_mark(directory + (entries + offset + offsetof(dirent64, d_name))).empty()) {
+      continue;
+    }
+    std::memmove(entries + visible_size, entries + offset, entry.d_reclen);
+    visible_size += entry.d_reclen;
+  }
+  return visible_size;
+}
+
 std::optional<long> execute_in_hidden_directory(const Call& call) {
   if (!has_marks() || *call.get_path() == '\0' || is_inside_library_heap()) return std::nullopt;
   const LibraryScope scope;

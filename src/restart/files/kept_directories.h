@@ -16,5 +16,8 @@ void load_kept_directories(const std::string& journal_directory);
 bool is_hidden_path(const Call& call);
 // Executes a call whose path is at or below such a directory. Returns nothing for another call.
 std::optional<long> execute_in_hidden_directory(const Call& call);
+// Removes such directories from the `size` bytes that getdents64() has returned, and returns the
+// remaining size.
+long omit_hidden_entries(const Call& call, long size);
 
 }  // namespace tidemark
