@@ -16,9 +16,13 @@
 #define __restrict
 #define __restrict__
 #if !defined(__cplusplus) && defined(__STDC_VERSION__) && !defined(restrict)
-#define restrict __restrict
+#define restrict __restrict__
 #endif
 #pragma clang diagnostic pop
+#ifdef restrict
+/* A program's config.h may define it too, with either spelling. */
+#pragma clang diagnostic ignored "-Wmacro-redefined"
+#endif
 #endif
 
 #endif

@@ -21,6 +21,9 @@ A thread whose flag an unrelated operation has left set can mask the exception, 
 (`masked_use_of_undeclared_cell_is_missed`): a page fault had unmasked it, or `feupdateenv` had raised it again by dividing 0 by 0. Now a page fault reports a flag that was raised under the mask,
 and a synchronization reports one that no examined operation explains.
 
+It also swallowed a trap that the program enabled after the first mapping (`own_invalid_trap_is_swallowed`), so the two functions that do that are redirected. A direct write of `MXCSR` cannot be seen.
+The same tester found that a later thread which blocks `SIGFPE` was killed by its own NaN, as before (`invalid_operation_kills_masked_thread`). That signal is now removed from new masks.
+
 **Cost.** 19 to 25 µs per unrelated invalid operation on a loaded machine, each of which ended the job before. A rank warns after a million.
 
 **Tests.** The finding, `RightDeclaration.InvalidOperationsWithoutAnUndeclaredCellAreAccepted`, `Tiles/OperandForm.*` and `TiledSolver.MatchesSerialRunWithRandomChanges`.

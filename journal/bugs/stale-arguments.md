@@ -10,6 +10,8 @@ The tester of the clients, a model, found all but the third, which had only been
 **Fix.** A gfortran plugin, options and wrappers, which pkg-config and CMake supply; see [the decision](../decisions/compiler-support.md), which also has the cost.
 A copy of shared memory that is live at a synchronization ends the job.
 
+The first version of the macros collided with Autoconf's definition of `restrict` under `-Werror` (`restrict_macro_breaks_clang_build`, from the tester of this fix, a model).
+
 **Remaining.** `fortran_inline_copy_is_stale` without the plugin, `fortran_section_is_miscompiled`, other compilers, and files that are compiled without the options.
 
 **Tests.** The findings, `CompilerSupport.*`, and `check_fortran_arguments_are_current` of the tarball.

@@ -10,6 +10,8 @@
 #include <atomic>
 #include <utility>
 
+#include "interpose/loaded_object.h"
+#include "interpose/redirection.h"
 #include "restart/log/library_scope.h"
 #include "restart/system/library_thread.h"
 #include "restart/system/proc_files.h"
@@ -40,6 +42,56 @@ enum class FlagOrigin : uint8_t { inherited, unknown, examined };
 std::atomic<bool> has_examined_operation = false;
 // The library has masked the exception until the thread's next single step.
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool is_stepping_operation = false;
+
+// The program has asked for the trap too. That changes no mask, so only its calls show it.
+std::atomic<bool> has_program_trap = false;
+
+int wrap_feenableexcept(int exceptions) {
+  if ((exceptions & FE_INVALID) != 0) has_program_trap = true;
+  return ::feenableexcept(exceptions);
+}
+
+constexpr const char* kHaltingFunction = "__ieee_exceptions_MOD_ieee_set_halting_mode";
+void (*set_halting_mode)(const int32_t* flag, const int32_t* is_halting) = nullptr;
+
+void wrap_halting_mode(const int32_t* flag, const int32_t* is_halting) {
+  constexpr int32_t kInvalidFlag = 1;
+  if (*flag == kInvalidFlag && *is_halting != 0) has_program_trap = true;
+  set_halting_mode(flag, is_halting);
+}
+
+// The kernel ends a process in which a thread traps while it blocks SIGFPE.
+const sigset_t* remove_trap_signal(int method, const sigset_t* signals, sigset_t& copy) {
+  if (signals == nullptr || method == SIG_UNBLOCK) return signals;
+  copy = *signals;
+  ::sigdelset(&copy, SIGFPE);
+  return &copy;
+}
+
+int wrap_pthread_sigmask(int method, const sigset_t* signals, sigset_t* old_signals) {
+  sigset_t copy;
+  return ::pthread_sigmask(method, remove_trap_signal(method, signals, copy), old_signals);
+}
+
+int wrap_sigprocmask(int method, const sigset_t* signals, sigset_t* old_signals) {
+  sigset_t copy;
+  return ::sigprocmask(method, remove_trap_signal(method, signals, copy), old_signals);
+}
+
+void redirect_trap_functions() {
+  std::vector<Redirection> redirections{{"feenableexcept", wrap_feenableexcept},
+                                        {"pthread_sigmask", wrap_pthread_sigmask},
+                                        {"sigprocmask", wrap_sigprocmask}};
+  for (const LoadedObject& object : list_objects()) {
+    const std::vector<Elf64_Sym*> definitions = object.find_definitions(kHaltingFunction);
+    if (definitions.empty()) continue;
+    set_halting_mode =
+        reinterpret_cast<decltype(set_halting_mode)>(object.get_base() + definitions[0]->st_value);
+    redirections.emplace_back(kHaltingFunction, wrap_halting_mode);
+    break;
+  }
+  redirect_functions(redirections);
+}
 
 // feraiseexcept() divides a cleared register by itself. It passes on an exception whose operands
 // are gone, as feupdateenv() and ilogb() do.
@@ -98,7 +150,7 @@ bool handle_signal(const siginfo_t& info, void* context) {
     return true;
   }
   const bool is_masked = (state.mxcsr & _MM_MASK_INVALID) != 0 && (state.cwd & kX87Invalid) != 0;
-  if (info.si_code != FPE_FLTINV || is_masked) return false;
+  if (info.si_code != FPE_FLTINV || is_masked || has_program_trap) return false;
   const bool is_x87 = (state.swd & kX87PendingException) != 0;
   state.mxcsr |= _MM_MASK_INVALID;
   state.cwd |= kX87Invalid;
@@ -124,8 +176,11 @@ bool accepts_request(int thread_id) {
 void trap_invalid_operations(void (*handler)(const InvalidOperation&)) {
   if ((_mm_getcsr() & _MM_MASK_INVALID) == 0) return;
   const LibraryScope scope;
+  const unsigned long trap_signal = to_signal_bit(SIGFPE);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &trap_signal, nullptr, sizeof trap_signal);
   const SignalBlocker signal_blocker;
   install_signal_handler(SIGFPE, handle_signal);
+  redirect_trap_functions();
   invalid_operation_handler = handler;
   siginfo_t request{};
   request.si_signo = SIGFPE;

@@ -28,9 +28,9 @@ struct InvalidOperation {
 };
 
 // Makes the invalid operations of each existing or later thread trap, on x86-64, and then call
-// `handler` in a signal handler. Does nothing if the program traps these operations itself. Call it
-// once, outside any DefaultFloatEnvironment, after clearing FE_INVALID. The handler of single steps
-// must call extend_invalid_operation_trap().
+// `handler` in a signal handler. The program gets the signal if it traps these operations itself.
+// Call it once, outside any DefaultFloatEnvironment, after clearing FE_INVALID. The handler of
+// single steps must call extend_invalid_operation_trap().
 void trap_invalid_operations(void (*handler)(const InvalidOperation& operation));
 // Extends that to the thread that a signal has interrupted in `context`. It may have blocked
 // SIGFPE, or reset its floating-point environment. A flag that it has raised meanwhile is reported
