@@ -19,7 +19,8 @@ A thread whose flag an unrelated operation has left set can mask the exception, 
 
 **A regression.** The first version read the flag only if the exception was still masked at the synchronization. The tester of these fixes, a model, showed wrong counts with status 0
 (`masked_use_of_undeclared_cell_is_missed`): a page fault had unmasked it, or `feupdateenv` had raised it again by dividing 0 by 0. Now a page fault reports a flag that was raised under the mask,
-and a synchronization reports one that no examined operation explains.
+and a synchronization reports one that no examined operation explains. At first `feraiseexcept` only left the flag unexplained, so a later 0 / 0 hid it (`own_operation_hides_masked_cell_use`).
+It now always ends the job, except where libgfortran raises an examined exception again at the end of a procedure (`ieee_module_makes_own_nan_fatal`).
 
 It also swallowed a trap that the program enabled after the first mapping (`own_invalid_trap_is_swallowed`), so the two functions that do that are redirected. A direct write of `MXCSR` cannot be seen.
 The same tester found that a later thread which blocks `SIGFPE` was killed by its own NaN, as before (`invalid_operation_kills_masked_thread`). That signal is now removed from new masks.

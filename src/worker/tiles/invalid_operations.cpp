@@ -43,6 +43,26 @@ std::atomic<bool> has_examined_operation = false;
 // The library has masked the exception until the thread's next single step.
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool is_stepping_operation = false;
 
+// libgfortran is raising an examined exception again.
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool is_restoring_flag = false;
+
+// Whether a trap has shown the operation behind the calling thread's FE_INVALID, if that is set.
+bool is_flag_examined() {
+  return (_mm_getcsr() & _MM_MASK_INVALID) == 0 &&
+         (flag_origin == FlagOrigin::examined ||
+          (flag_origin == FlagOrigin::inherited && has_examined_operation));
+}
+
+// It ends each procedure that uses an IEEE module: it restores the caller's flags, and then raises
+// those of the procedure.
+void (*exit_ieee_procedure)(void* state) = nullptr;
+
+void wrap_procedure_exit(void* state) {
+  is_restoring_flag = is_flag_examined();
+  exit_ieee_procedure(state);
+  is_restoring_flag = false;
+}
+
 // The program has asked for the trap too. That changes no mask, so only its calls show it.
 std::atomic<bool> has_program_trap = false;
 
@@ -51,7 +71,6 @@ int wrap_feenableexcept(int exceptions) {
   return ::feenableexcept(exceptions);
 }
 
-constexpr const char* kHaltingFunction = "__ieee_exceptions_MOD_ieee_set_halting_mode";
 void (*set_halting_mode)(const int32_t* flag, const int32_t* is_halting) = nullptr;
 
 void wrap_halting_mode(const int32_t* flag, const int32_t* is_halting) {
@@ -78,19 +97,25 @@ int wrap_sigprocmask(int method, const sigset_t* signals, sigset_t* old_signals)
   return ::sigprocmask(method, remove_trap_signal(method, signals, copy), old_signals);
 }
 
-void redirect_trap_functions() {
-  std::vector<Redirection> redirections{{"feenableexcept", wrap_feenableexcept},
-                                        {"pthread_sigmask", wrap_pthread_sigmask},
-                                        {"sigprocmask", wrap_sigprocmask}};
+// For a function of a library that this one does not link to.
+template <class Function>
+void redirect_optional_function(const char* name, Function*& original, Function* wrapper) {
   for (const LoadedObject& object : list_objects()) {
-    const std::vector<Elf64_Sym*> definitions = object.find_definitions(kHaltingFunction);
+    const std::vector<Elf64_Sym*> definitions = object.find_definitions(name);
     if (definitions.empty()) continue;
-    set_halting_mode =
-        reinterpret_cast<decltype(set_halting_mode)>(object.get_base() + definitions[0]->st_value);
-    redirections.emplace_back(kHaltingFunction, wrap_halting_mode);
-    break;
+    original = reinterpret_cast<Function*>(object.get_base() + definitions[0]->st_value);
+    return redirect_functions({{name, wrapper}});
   }
-  redirect_functions(redirections);
+}
+
+void redirect_trap_functions() {
+  redirect_functions({{"feenableexcept", wrap_feenableexcept},
+                      {"pthread_sigmask", wrap_pthread_sigmask},
+                      {"sigprocmask", wrap_sigprocmask}});
+  redirect_optional_function("__ieee_exceptions_MOD_ieee_set_halting_mode", set_halting_mode,
+                             wrap_halting_mode);
+  redirect_optional_function("_gfortran_ieee_procedure_exit", exit_ieee_procedure,
+                             wrap_procedure_exit);
 }
 
 // feraiseexcept() divides a cleared register by itself. It passes on an exception whose operands
@@ -135,9 +160,9 @@ InvalidOperation examine_operation(ucontext_t& context, bool is_x87) {
   if (!can_request_step(context)) return {unchecked};
   request_step(context);
   is_stepping_operation = true;
-  const bool is_examined = is_x87 || !is_deliberate_exception(context);
-  flag_origin = is_examined ? FlagOrigin::examined : FlagOrigin::unknown;
-  if (is_examined) has_examined_operation = true;
+  if (!is_x87 && !is_restoring_flag && is_deliberate_exception(context)) return {unchecked};
+  flag_origin = FlagOrigin::examined;
+  has_examined_operation = true;
   return {unrelated};
 }
 
@@ -211,8 +236,7 @@ bool has_untrapped_invalid_operation() {
     flag_origin = FlagOrigin::unknown;
     return false;
   }
-  return (_mm_getcsr() & _MM_MASK_INVALID) != 0 || flag_origin == FlagOrigin::unknown ||
-         (flag_origin == FlagOrigin::inherited && !has_examined_operation);
+  return !is_flag_examined();
 }
 
 }  // namespace tidemark

@@ -25,7 +25,7 @@ static int count_wet_cells(const volatile double* depth, const char* variant) {
   }
   feupdateenv(&environment);
   volatile double zero = 0;
-  if (strcmp(variant, "control") != 0) zero = zero / zero;
+  if (strcmp(variant, "control") != 0) zero = 0 / zero;
   return wet_count;
 }
 
