@@ -19,6 +19,14 @@ Punching only while no stager runs was rejected: the node maps the same file, an
 The other places held on review. The node's `WorkerView` is read-only, and the worker waits for its copies before a drop. The userfaultfd trap needs no marker, so a punch cannot open it.
 A window installs its markers again after each punch, and they guard only cells that no correct program reads.
 
+**Cost.** A drop of guarded pages takes up to two more system calls per run, and one to guard them again. `tidemark-bench --size 128MiB --steps 40` ran with four ranks on two nodes and four cores,
+alternately with 98936ca6 and with all fixes up to this journal entry, with equal checksums. The machine had a load above 100, so these times in ms per step show only that no large cost exists for columns; those of rows are inconclusive.
+
+| Layout | 98936ca6 | Fixed |
+|---|---|---|
+| Rows | 23.5, 27.5, 26.1 | 22.3, 32.6, 34.5 |
+| Columns, which use guard markers | 250, 246, 241 | 261, 253, 233 |
+
 **Tests.** `ExposedPages` has four reading and three faulting threads under each protection mode. Without the fix, it fails with guard markers within 0.2 s (5 of 5), and so does `AddressSpace.NewViewIsNeverReadable` (5 of 5).
 `PrivateWindow.OpensEvictedChunksWithoutGuardMarkers` covers the window.
 
