@@ -2,8 +2,8 @@
 
 import shutil
 
-from sandbox import (PYTHON_EXECUTABLE, SHARED_DIRECTORY, TESTS_DIRECTORY, WORKER_COUNT,
-                     ResumeTestCase, run_as_user, run_in_sandbox)
+from sandbox import (PYTHON_EXECUTABLE, SHARED_DIRECTORY, STOPPED_STATUS, TESTS_DIRECTORY,
+                     WORKER_COUNT, ResumeTestCase, run_as_user, run_in_sandbox)
 
 EXPECTED_LINES = sorted(line for rank in range(WORKER_COUNT) for step in (1, 2, 3) for line in (
     f"rank {rank} reaches step {step}", f"rank {rank} step {step} begins, and ends"))
@@ -95,6 +95,23 @@ class CutTest(ResumeTestCase):
         self.select_program("write_on_thread")
         self.crash_job(2, last_step=2)
         self.expect_exit(self.resume_job(2), 1, "unverified: .*a thread other than the initial one")
+
+    @run_in_sandbox
+    def test_thread_prints_nothing_after_cut_of_stop(self):
+        self.select_program("print_on_thread")
+        self.set_holds(2)
+        attempt = self.start_job(2, has_launcher=True)
+        attempt.wait_for_hold(2)
+        # A stop fails if the thread is inside its write at the cut.
+        attempt.wait_until(lambda: attempt.request_snapshot("--stop").returncode == 0, "the stop")
+        self.expect_exit(attempt, STOPPED_STATUS)
+        resumed_attempt = self.resume_job(2, has_launcher=True)
+        resumed_attempt.wait_until(resumed_attempt.read_output, "the thread's next line")
+        self.set_holds()
+        self.expect_exit(resumed_attempt, 0)
+        output = attempt.read_output() + resumed_attempt.read_output()
+        lines = [line for line in output.splitlines() if line.startswith("2 ")]
+        self.assertEqual(lines, [f"2 {number}" for number in range(len(lines))])
 
     @run_in_sandbox
     def test_stop_with_file_lock_inside_split_barrier(self):

@@ -14,12 +14,13 @@ start_printing_job() {
 
 failures=()
 for event in $([[ $mode == control ]] && echo none || echo stop fallback); do
-  rm -rf snapshots run disk/output errors
+  rm -rf snapshots printed-* run disk/output errors
   touch hold/1 hold/3
   start_printing_job
   wait_until 30 grep -q '^holding after step 1' disk/output || finish_test 2 "NOT REACHED: the job has not started"
   cat /dev/zero >disk/filler 2>/dev/null
   rm hold/1
+  wait_until 40 test -e printed-3 || finish_test 2 "NOT REACHED: the job has not reached step 3"
   sleep 3
   rm disk/filler
   statuses=()

@@ -114,6 +114,21 @@ def write_on_thread(step, rank):
     assert lines == [f"{step}-{index + 1}" for index in range(count) if rank == 1], lines
 
 
+def print_on_thread(step, rank):
+    def print_numbers():
+        for number in range(sys.maxsize):
+            os.write(1, f"{step} {number}\n".encode())
+            if has_ended.wait(0.05):
+                return
+
+    has_ended = threading.Event()
+    thread = threading.Thread(target=print_numbers if rank == 1 else has_ended.wait)
+    thread.start()
+    hold_step(step, rank)
+    has_ended.set()
+    thread.join()
+
+
 def main():
     with tidemark.Worker() as worker:
         for step in range(1, STEP_COUNT + 1):
