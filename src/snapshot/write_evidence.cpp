@@ -46,7 +46,8 @@ class FileProver {
   void prove_writer(Changes changes, RangeSet& replaced);
   bool is_comparable(FileRange range) const;
   bool has_checksum(const Change& change, int64_t offset) const;
-  // A crash may have left holes in a write, or only its beginning.
+  // A crash may have left holes in a write, or only its beginning. Bytes that are proved already
+  // may be those of a later write.
   bool has_prefix(const Change& change, int64_t offset) const;
   // Finds the appends without a result among the remaining bytes.
   void locate_appends();
@@ -62,6 +63,8 @@ class FileProver {
   RangeSet overlapped_;
   std::set<int64_t> truncation_offsets_;
   std::vector<const Change*> appends_;
+  // The sizes that the file may have had before one of those.
+  std::set<int64_t> end_offsets_;
 };
 
 RangeSet FileProver::prove_changes(Changes changes) {
@@ -69,6 +72,11 @@ RangeSet FileProver::prove_changes(Changes changes) {
     if (change->kind == IntentKind::truncation) truncation_offsets_.insert(change->offset);
     if (change->kind == IntentKind::unchecked) proved_.add_range(get_range(*change));
     if (change->kind == IntentKind::append) appends_.push_back(change);
+  }
+  if (!appends_.empty()) {
+    for (const Change* change : changes)
+      end_offsets_.insert(change->kind == IntentKind::write ? get_range(*change).end
+                                                            : change->offset);
   }
   overlapped_ = proved_;
   for_each_run(changes, &Change::barrier_count, [this](Changes run) { prove_interval(run); });
@@ -140,10 +148,14 @@ bool FileProver::has_checksum(const Change& change, int64_t offset) const {
 bool FileProver::has_prefix(const Change& change, int64_t offset) const {
   const int64_t size = std::min(std::ssize(change.prefix), change.size);
   const std::vector<std::byte> bytes = read_job_file(file_, {offset, offset + size}, path_);
-  return std::equal(bytes.begin(), bytes.end(), change.prefix.begin(),
-                    [](std::byte present, char expected) {
-                      return present == std::byte{0} || present == static_cast<std::byte>(expected);
-                    });
+  for (const FileRange gap : proved_.list_gaps({offset, offset + std::ssize(bytes)})) {
+    for (int64_t index = gap.begin - offset; index < gap.end - offset; ++index) {
+      if (bytes[index] != std::byte{0} &&
+          bytes[index] != static_cast<std::byte>(change.prefix[index]))
+        return false;
+    }
+  }
+  return true;
 }
 
 void FileProver::locate_appends() {
@@ -159,9 +171,16 @@ void FileProver::locate_appends() {
 
 bool FileProver::locate_append(const Change& append, bool accepts_prefix) {
   for (const FileRange gap : proved_.list_gaps({append.offset, size_})) {
-    if (accepts_prefix ? has_prefix(append, gap.begin) : has_checksum(append, gap.begin)) {
-      proved_.add_range({gap.begin, gap.begin + append.size});
-      return true;
+    // A later write may have replaced its first bytes.
+    std::vector<int64_t> offsets{gap.begin};
+    std::copy(end_offsets_.lower_bound(std::max(append.offset, gap.begin - append.size + 1)),
+              end_offsets_.upper_bound(gap.begin), std::back_inserter(offsets));
+    for (const int64_t offset : offsets) {
+      if (accepts_prefix ? has_prefix(append, offset) : has_checksum(append, offset)) {
+        proved_.add_range({offset, offset + append.size});
+        end_offsets_.insert(offset + append.size);
+        return true;
+      }
     }
   }
   return false;

@@ -105,6 +105,16 @@ TEST_F(WriteEvidenceTest, AppendsWithoutResultsMayBeAbsentPartialOrInAnyOrder) {
   EXPECT_EQ(find_foreign_bytes("aaaaaa"), "aaa");
 }
 
+TEST_F(WriteEvidenceTest, AppendWithoutResultMayBePartlyOverwritten) {
+  add_write(0, IntentKind::append, 0, "cc", 0);
+  add_write(1, IntentKind::append, 0, "abcdef", std::nullopt);
+  add_write(0, 2, "11");
+  add_write(0, 6, "2");
+  EXPECT_EQ(find_foreign_bytes("cc11cd2f"), "");
+  EXPECT_EQ(find_foreign_bytes("cc11cd2fXX"), "XX");
+  EXPECT_EQ(find_foreign_bytes("cc11XX2X"), "XXX");
+}
+
 TEST_F(WriteEvidenceTest, FailedWriteAndIncompleteIntentProveNothing) {
   add_write(0, 0, "aa");
   add_write(0, IntentKind::write, 2, "bb", std::nullopt);
