@@ -29,3 +29,17 @@ An undo record said what a path had been, but nothing said who had made it what 
 
 A link in the journal kept a removed file's inode alive. Other NFS clients went on reading it through their cached names, and a rank that had it open saved a path instead of its contents.
 A copy costs one read and one write of the file per snapshot. The rollback links a restored name to another one of the same inode if the job has used that.
+
+## Cost
+
+One rank after a snapshot, on a virtual machine with ext4, with the versions run alternately three times each. Other builds and tests kept its load average between 50 and 150, so only large differences mean anything.
+
+| | 98936ca6 | With the plan |
+|---|---|---|
+| 2,000 writes of 4 KiB, with a synced intent each | 0.27, 0.70, 0.48 s | 1.60, 2.08, 1.85 s |
+| The same once a host-local file needed no synced intent, at a higher load | 0.89, 0.77, 1.01 s | 0.77, 0.58, 0.84 s |
+| Replacing a file of 256 MiB by a rename | 0.02, 0.03, 0.04 s | 1.38, 1.39, 1.08 s |
+| Creating 300 small files | 1.56, 2.01, 2.09 s | 2.39, 2.89, 2.30 s |
+| The whole resume after all of these | 1.3, 2.0, 2.1 s | 2.9, 4.5, 2.5 s |
+
+The first row is the cost for a shared file, about 0.7 ms per write there. On FUSE the load hid the difference: the small writes took 17 to 31 s before and 12 to 24 s after, and one run of the new version exceeded the harness's 90 s.
