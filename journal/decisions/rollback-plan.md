@@ -42,4 +42,4 @@ One rank after a snapshot, on a virtual machine with ext4, with the versions run
 | Creating 300 small files | 1.56, 2.01, 2.09 s | 2.39, 2.89, 2.30 s |
 | The whole resume after all of these | 1.3, 2.0, 2.1 s | 2.9, 4.5, 2.5 s |
 
-The first row is the cost for a shared file, about 0.7 ms per write there. On FUSE the load hid the difference: the small writes took 17 to 31 s before and 12 to 24 s after, and one run of the new version exceeded the harness's 90 s.
+A shared file still needs the synced intent of the first row, which took about 0.7 ms on this disk. On FUSE the load hid the difference: the small writes took 17 to 31 s before and 12 to 24 s after, and one run of the new version exceeded the harness's 90 s.
