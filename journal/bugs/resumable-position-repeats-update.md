@@ -1,4 +1,4 @@
-# A resumable program with a position repeated an update
+# A resumable program with a position repeats an update
 
 Finding: `resumable_position_repeats_update`. The tester of the clients, a model, suspected it from reading.
 
@@ -6,11 +6,11 @@ Finding: `resumable_position_repeats_update`. The tester of the clients, a model
 
 **Cause.** Only restartable ranks checked that a position describes their commits.
 
-**Fix.** A resumable rank starts again only at a barrier, so only barriers are checked. One that commits undescribed writes is refused at the next change of the position, normally in the second step.
-The checks of restartable ranks would also have refused locks outside phases, and barriers before and after the loop. Failing only at the resume would have cost the user a snapshot.
+**Attempt, undone.** A rank refused the next change of its position once a barrier inside its loop had committed writes outside any phase. On a model of 50,468 forms of step, that accepted exactly
+those which resume from every barrier. The model took every write for an update. The tester of the late fixes, a model, then showed ordinary correct programs that it ended in their second step, even without snapshots:
+a Jacobi iteration with two barriers, whose repeated writes are harmless, and a loop that ends its step before the step's writes. It also missed a C loop that assigns to its position after the barrier.
 
-**Remaining.** A resume repeats the code before the loop, and that after it up to the snapshot's barrier. A loop whose repeated writes are harmless is refused too.
+**Why it stays open.** `advance; update; barrier` is correct and `update; barrier; advance` is not, but inside the loop both make the same calls, and the first barrier of the second looks like one after an initialization.
+Failing only at the resume would cost a correct program its snapshot. `TDM_RESTARTABLE` has the full checks, because its programs have agreed to them.
 
-**Cost.** Such a rank now protects its written pages at the end of a phase or step, as a restartable one does. That was not timed.
-
-**Tests.** The finding, and `PositionTracker.AcceptsExactlyTheStepsThatResumeFromEveryBarrier`, which resumes 50,468 forms of step on a model.
+**Test.** The finding, which is expected to fail.

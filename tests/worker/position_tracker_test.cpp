@@ -15,8 +15,6 @@ struct Memory {
   tdm_position position{};
   // The indices of the writes and barriers that have been executed.
   std::vector<size_t> history;
-  // Of the commit that has stored this state.
-  CommitCause cause = CommitCause::release;
 };
 
 class ModelRank {
@@ -25,8 +23,6 @@ class ModelRank {
     if (is_checked) tracker_.enable_checks();
     tracker_.add_position(&memory_.position, false);
   }
-
-  void enable_barrier_checks() { tracker_.enable_barrier_checks(); }
 
   // Returns the memory at each commit.
   std::vector<Memory> run_steps(const std::string& step) {
@@ -58,7 +54,6 @@ class ModelRank {
 
   void commit_writes(CommitCause cause) {
     tracker_.check_commit(cause);
-    memory_.cause = cause;
     commits_.push_back(memory_);
     is_writable_ = false;
     tracker_.record_commit();
@@ -106,54 +101,6 @@ TEST(PositionTracker, AcceptsExactlyTheStepsThatSurviveEveryFailure) {
   }
   EXPECT_EQ(steps.size(), 50468);
   EXPECT_EQ(accepted_count, 1092);
-}
-
-bool is_accepted_as_resumable(const std::string& step) try {
-  ModelRank rank({}, false);
-  rank.enable_barrier_checks();
-  rank.run_steps(step);
-  return true;
-} catch (const std::invalid_argument&) {
-  return false;
-}
-
-// All ranks resume together, so they may repeat a barrier.
-bool resumes_from_every_barrier(const std::string& step) {
-  const auto list_writes = [&](const Memory& memory) {
-    std::vector<size_t> writes = ModelRank(memory, false).run_steps(step).back().history;
-    std::erase_if(writes, [&](size_t index) { return index == step.size() || step[index] == 'b'; });
-    return writes;
-  };
-  return std::ranges::all_of(ModelRank({}, false).run_steps(step), [&](const Memory& memory) {
-    return memory.cause != CommitCause::barrier || list_writes(memory) == list_writes({});
-  });
-}
-
-TEST(PositionTracker, AcceptsExactlyTheStepsThatResumeFromEveryBarrier) {
-  std::vector<std::string> steps;
-  append_steps("", false, 7, steps);
-  for (const std::string& step : steps)
-    ASSERT_EQ(is_accepted_as_resumable(step), resumes_from_every_barrier(step)) << step;
-}
-
-TEST(PositionTracker, ResumableRankMayWriteBeforeAndAfterItsLoop) {
-  PositionTracker tracker([] {});
-  tracker.enable_barrier_checks();
-  tdm_position position{};
-  tracker.add_position(&position, false);
-  const auto commit_write = [&] {
-    tracker.record_write();
-    tracker.check_commit(CommitCause::barrier);
-    tracker.record_commit();
-  };
-  commit_write();
-  for (int step = 0; step < 3; ++step) {
-    ++position.step;
-    commit_write();
-  }
-  commit_write();
-  EXPECT_NO_THROW(tracker.check_commit(CommitCause::finalization));
-  EXPECT_THROW(tracker.advance_step(&position), std::invalid_argument);
 }
 
 TEST(PositionTracker, RemovedPositionIsNoLongerAccessed) {

@@ -41,38 +41,11 @@ PositionTracker::PositionState& PositionTracker::get_state(tdm_position* positio
 
 void PositionTracker::store_position(tdm_position* position, tdm_position value,
                                      Boundary boundary) {
-  record_change(get_state(position));
-  has_undescribed_writes_ = boundary != Boundary::step_end &&
-                            (has_undescribed_writes_ || (has_writes_ && !has_begun_phase_));
-  has_begun_phase_ = boundary != Boundary::step_end;
   has_earlier_writes_ |= has_writes_;
   *position = value;
   has_writes_ = false;
   latest_position_ = position;
   boundary_ = boundary;
-}
-
-void PositionTracker::record_change(PositionState& state) {
-  state.has_changed = true;
-  if (!are_barrier_checks_enabled_ || !state.has_undescribed_barrier) return;
-  refusal_message_ =
-      "this loop has written outside any phase before a barrier of the same step, or in a phase "
-      "after its barrier. A rank that resumes from that barrier would repeat or skip those writes. "
-      "Put them in a phase, or end the step before the barrier; see docs/guide/snapshots.md";
-  throw_if_refused();
-}
-
-// `is_assigned` means that a C program has assigned to its position, which describes all writes up
-// to the next barrier.
-void PositionTracker::record_undescribed_writes(CommitCause cause, bool is_assigned) {
-  has_begun_phase_ |= is_assigned;
-  has_undescribed_writes_ =
-      !is_assigned && (has_undescribed_writes_ || (has_writes_ && !has_begun_phase_));
-  if (cause != CommitCause::barrier) return;
-  has_begun_phase_ = false;
-  if (!std::exchange(has_undescribed_writes_, false) || positions_.empty()) return;
-  PositionState& state = get_state(latest_position_);
-  state.has_undescribed_barrier = state.has_changed;
 }
 
 bool PositionTracker::begin_phase(tdm_position* position, int64_t phase) {
@@ -116,17 +89,11 @@ PositionTracker::Phase PositionTracker::suspend_phase() {
 }
 
 void PositionTracker::end_phase(tdm_position* position) {
-  PositionState& state = get_state(position);
-  state.is_phase_open = false;
-  // A resume from the barrier that has ended this phase would skip these writes.
-  if (!has_begun_phase_ && (has_writes_ || has_undescribed_writes_))
-    state.has_undescribed_barrier = true;
-  const bool had_begun_phase = std::exchange(has_begun_phase_, false);
-  if (boundary_ == Boundary::phase_begin || (are_barrier_checks_enabled_ && had_begun_phase)) {
+  get_state(position).is_phase_open = false;
+  if (boundary_ == Boundary::phase_begin) {
     has_earlier_writes_ |= has_writes_.exchange(false);
     boundary_ = Boundary::phase_end;
-    if ((are_checks_enabled_ || are_barrier_checks_enabled_) && has_earlier_writes_)
-      protect_pages_();
+    if (are_checks_enabled_ && has_earlier_writes_) protect_pages_();
   } else if (boundary_ == Boundary::commit && has_writes_) {
     refuse_commits("writes follow the commit that ended their phase: " + describe_missing_phase());
   }
@@ -155,16 +122,14 @@ void PositionTracker::advance_step(tdm_position* position) {
   state.minimum_phase = 0;
   phase_after_unphased_writes_.reset();
   store_position(position, {position->step + 1, 0}, Boundary::step_end);
-  if ((are_checks_enabled_ || are_barrier_checks_enabled_) && has_earlier_writes_) protect_pages_();
+  if (are_checks_enabled_ && has_earlier_writes_) protect_pages_();
 }
 
 bool PositionTracker::update_committed_values() {
   bool has_changed = false;
   for (auto& [position, state] : positions_) {
     const tdm_position previous = std::exchange(state.committed_value, *position);
-    if (previous.step == position->step && previous.next_phase == position->next_phase) continue;
-    has_changed = true;
-    record_change(state);
+    has_changed |= previous.step != position->step || previous.next_phase != position->next_phase;
   }
   return has_changed;
 }
@@ -188,7 +153,6 @@ void PositionTracker::check_commit(CommitCause cause) {
   } else if (!is_in_phase && cause == CommitCause::barrier && boundary_ != Boundary::step_end) {
     refuse_commits("this barrier is outside any phase: " + describe_missing_phase());
   }
-  record_undescribed_writes(cause, boundary_ == Boundary::commit && has_advanced);
   if (has_advanced) last_commit_cause_ = cause;
   boundary_ = Boundary::commit;
   has_earlier_writes_ = false;

@@ -32,11 +32,8 @@ class PositionTracker {
       : protect_pages_(std::move(protect_pages)),
         should_check_skips_(std::move(should_check_skips)) {}
 
-  // Every commit of a restartable rank needs a description.
+  // Only the commits of a restartable rank need a description.
   void enable_checks() { are_checks_enabled_ = true; }
-  // A resumable rank starts again only at a barrier. One that commits writes outside any phase is
-  // refused when the position advances again, so barriers before and after the loop are allowed.
-  void enable_barrier_checks() { are_barrier_checks_enabled_ = true; }
 
   // The library's own writes to `position` must directly precede this call, and `had_writes` is
   // the result of has_writes() before them.
@@ -81,9 +78,6 @@ class PositionTracker {
     bool is_phase_skipped = false;
     // The position at which a step has ended without a write after a skipped phase.
     std::optional<tdm_position> skipped_end;
-    bool has_changed = false;
-    // Since the last change, a barrier has committed writes that the position does not describe.
-    bool has_undescribed_barrier = false;
   };
 
   PositionState& get_state(tdm_position* position);
@@ -91,8 +85,6 @@ class PositionTracker {
   void store_position(tdm_position* position, tdm_position value, Boundary boundary);
   // Returns whether a position has changed since the last call.
   bool update_committed_values();
-  void record_change(PositionState& state);
-  void record_undescribed_writes(CommitCause cause, bool is_assigned);
   void check_skipped_writes(const tdm_position& position, PositionState& state);
   std::string describe_missing_phase() const;
   void refuse_commits(const std::string& reason);
@@ -100,10 +92,6 @@ class PositionTracker {
   std::function<void()> protect_pages_;
   std::function<bool()> should_check_skips_;
   bool are_checks_enabled_ = false;
-  bool are_barrier_checks_enabled_ = false;
-  // Both concern the time since the last barrier or end of a step. end_phase() clears the first.
-  bool has_begun_phase_ = false;
-  bool has_undescribed_writes_ = false;
   std::map<tdm_position*, PositionState, std::less<>> positions_;
   // Error messages refer to this position. It is null only if positions_ is empty.
   tdm_position* latest_position_ = nullptr;
