@@ -9,4 +9,6 @@ The tester of the core, a model, found it.
 **Fix.** These functions are redirected like `read` and `write`, in every restart mode, and none of them changes a shared mapping any more. `PROT_READ` fails with `EACCES`.
 Accepting it without effect was rejected, because a program that relies on the signal would differ without an error. A raw `syscall()` still reaches the kernel.
 
-**Tests.** `read_only_region_reads_as_zero`, and `SystemCalls.ProgramCannotChangeSharedMappings`.
+The first version had one wrapper for `mmap` and `mmap64`. A new tester, a model, showed that a preloaded `mmap` that calls `mmap64` then recursed, and that `MADV_DOFORK` failed although libibverbs pairs it with `MADV_DONTFORK`.
+
+**Tests.** `mmap_interposer_overflows_stack`, `read_only_region_reads_as_zero`, and `SystemCalls.ProgramCannotChangeSharedMappings`.

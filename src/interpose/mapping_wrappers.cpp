@@ -16,15 +16,20 @@ namespace {
 constexpr int kColdAdvice = 20;
 constexpr int kPageOutAdvice = 21;
 
-// These change neither the contents nor the rights of a shared mapping.
+// These would change neither the contents nor the rights of a shared mapping in this process.
 constexpr std::array kHints{
-    MADV_NORMAL,        MADV_RANDOM,    MADV_SEQUENTIAL,  MADV_WILLNEED,       MADV_DONTNEED,
-    MADV_DONTFORK,      MADV_MERGEABLE, MADV_UNMERGEABLE, MADV_HUGEPAGE,       MADV_NOHUGEPAGE,
-    MADV_POPULATE_READ, kColdAdvice,    MADV_COLLAPSE,    MADV_POPULATE_WRITE, kPageOutAdvice};
+    MADV_DOFORK,         MADV_KEEPONFORK, MADV_NORMAL,        MADV_RANDOM,    MADV_SEQUENTIAL,
+    MADV_WILLNEED,       MADV_DONTNEED,   MADV_DONTFORK,      MADV_MERGEABLE, MADV_UNMERGEABLE,
+    MADV_HUGEPAGE,       MADV_NOHUGEPAGE, MADV_POPULATE_READ, kColdAdvice,    MADV_COLLAPSE,
+    MADV_POPULATE_WRITE, kPageOutAdvice};
 
 bool overlaps_shared_range(const void* address, size_t size) {
   const uintptr_t distance = shared_base_address - reinterpret_cast<uintptr_t>(address);
-  return is_shared(address) || distance < size;
+  return size != 0 && (is_shared(address) || distance < size);
+}
+
+bool replaces_shared_mapping(const void* address, size_t size, int flags) {
+  return (flags & MAP_FIXED) != 0 && overlaps_shared_range(address, size);
 }
 
 int fail_call(int error_number) {
@@ -64,13 +69,21 @@ int wrap_munmap(void* address, size_t size) {
 
 void* wrap_mmap(void* address, size_t size, int protection, int flags, int descriptor,
                 off_t offset) {
-  if ((flags & MAP_FIXED) != 0 && overlaps_shared_range(address, size)) return fail_mapping();
+  if (replaces_shared_mapping(address, size, flags)) return fail_mapping();
   return ::mmap(address, size, protection, flags, descriptor, offset);
+}
+
+// A preloaded mmap() may call this name, so it must not lead back there.
+void* wrap_mmap64(void* address, size_t size, int protection, int flags, int descriptor,
+                  off64_t offset) {
+  if (replaces_shared_mapping(address, size, flags)) return fail_mapping();
+  return ::mmap64(address, size, protection, flags, descriptor, offset);
 }
 
 // `new_address` is arbitrary unless `flags` require it.
 void* wrap_mremap(void* address, size_t size, size_t new_size, int flags, void* new_address) {
-  if (overlaps_shared_range(address, size) ||
+  // With `size` 0, the call duplicates a mapping.
+  if (is_shared(address) || overlaps_shared_range(address, size) ||
       ((flags & MREMAP_FIXED) != 0 && overlaps_shared_range(new_address, new_size))) {
     return fail_mapping();
   }
@@ -82,7 +95,7 @@ void* wrap_mremap(void* address, size_t size, size_t new_size, int flags, void* 
 std::vector<Redirection> list_mapping_wrappers() {
   return {{"mprotect", wrap_mprotect}, {"pkey_mprotect", wrap_pkey_mprotect},
           {"madvise", wrap_madvise},   {"munmap", wrap_munmap},
-          {"mmap", wrap_mmap},         {"mmap64", wrap_mmap},
+          {"mmap", wrap_mmap},         {"mmap64", wrap_mmap64},
           {"mremap", wrap_mremap}};
 }
 

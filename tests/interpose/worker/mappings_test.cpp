@@ -20,6 +20,8 @@ void change_mapping(char* region) {
   EXPECT_EQ(get_error(::pkey_mprotect(region, kSize, PROT_READ, -1)), EACCES);
   EXPECT_EQ(get_error(::madvise(region, kSize, MADV_REMOVE)), EINVAL);
   EXPECT_EQ(get_error(::madvise(region, kSize, MADV_DONTNEED)), 0);
+  EXPECT_EQ(get_error(::madvise(region, kSize, MADV_DOFORK)), 0);
+  EXPECT_EQ(get_error(::mprotect(region, 0, PROT_READ)), 0);
   EXPECT_EQ(get_error(::munmap(region, kSize)), EINVAL);
   EXPECT_EQ(get_error(::mremap(region, kSize, kPageSize, 0)), EINVAL);
   EXPECT_EQ(get_error(::mmap(region, kSize, kReadWrite, kPrivateFlags | MAP_FIXED, -1, 0)), EINVAL);
