@@ -115,7 +115,9 @@ class CutTest(ResumeTestCase):
 
     @run_in_sandbox
     def test_stop_with_file_lock_inside_split_barrier(self):
-        self.stop_and_resume("append_under_file_lock", {}, {})
+        attempts = self.stop_and_resume("append_under_file_lock", {}, {})
+        # The stop has preceded the writes inside its barrier.
+        self.assertNotIn("rolled back", attempts[1].read_log())
 
     @run_in_sandbox
     def test_stop_while_ranks_wait_for_file_inside_split_barrier(self):
