@@ -3,6 +3,7 @@
 # runs in three allocations, and loses a node in the second. A job that has resolved the path must be unverified.
 source "$(dirname "$0")/../support/common.sh"
 require_commands setpriv
+chmod 755 "$work_directory"
 build_program "$source_directory/program.c"
 mkdir local
 allocation=0
