@@ -10,7 +10,7 @@ Finding: `slurm_requeue_without_snapshot_repeats_outputs`. Found by the tester o
 start if it finds a mark and no manifest. The plan was a first snapshot in every job with an interval. That would have made `tidemark run` refuse the second run of
 any short job.
 
-**Limit.** A rank marks the changes of its setup only in `tdm_init_worker`, and those of a wrapper not at all.
+**Limit.** A rank marks the changes of its setup only in `tdm_init_worker`, and those of a wrapper not at all: `slurm_second_start_repeats_wrapper_output` is open.
 
 **Cost.** One snapshot, undo records from then on, and one mark for each rank that changes a file earlier.
 

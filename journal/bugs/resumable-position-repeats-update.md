@@ -13,4 +13,4 @@ a Jacobi iteration with two barriers, whose repeated writes are harmless, and a 
 **Why it stays open.** `advance; update; barrier` is correct and `update; barrier; advance` is not, but inside the loop both make the same calls, and the first barrier of the second looks like one after an initialization.
 Failing only at the resume would cost a correct program its snapshot. `TDM_RESTARTABLE` has the full checks, because its programs have agreed to them.
 
-**Test.** The finding, which is expected to fail.
+**Test.** The finding, which is expected to fail. `resumable_two_barrier_step_is_refused` has the correct loops that the attempt refused.

@@ -10,3 +10,6 @@ The tester of those fixes, a model that had not written the changes, checked the
 | `doctor_misses_unprotected_ranks` | A read-only checkpoint directory replaces FUSE, on which ranks are now protected | The old trigger was obsolete. The checks are the same |
 
 The second tester also accepted [the Fortran findings](fortran-copies.md), [the long double trap](long-double-trap.md), and the changed lines of `page_protection_test.cpp` and `check_tarball.sh`.
+
+The tester of the late fixes, a model that had written none of them, found these to be no weaker: [the resumed copy](resumed-copy-kills.md), [the stop during a replay](stop-during-replay-waits-for-conditions.md),
+[the lost output](lost-output-waits-for-its-step.md), [the requeue](requeue-without-pending-state.md), and the removal of `RevokedHolderIsSuperseded` with the function that it tested.
