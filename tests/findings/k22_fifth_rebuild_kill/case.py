@@ -8,6 +8,7 @@ from harness import (
     Job,
     PROGRAM,
     exit_with_verdict,
+    list_processes,
     require_condition,
     send_signal,
     wait_until,
@@ -26,24 +27,39 @@ require_condition(
     "a rank still sends diffs",
 )
 job.wait_for_line(f"step {len(job.lines) + 3}")
-known_pids = set()
+surviving_node_pids = {job.get_node_pid(0), job.get_node_pid(2)}
+known_pids = {pid for pid, _, _ in list_processes()}
 
 
-def find_new_rebuild_pids():
-    """The replay of rank 1 rebuilds its pages."""
+def list_new_worker_pids():
+    children = {pid for pid, parent_pid, _ in list_processes() if parent_pid in surviving_node_pids}
+    return children - known_pids
+
+
+def try_kill_rebuild():
+    """The replay of rank 1 rebuilds its pages. It can be shorter than `tidemark status`, so new
+    processes are stopped during that command.
+    """
+    new_pids = list_new_worker_pids()
+    if not new_pids:
+        return False
+    for pid in new_pids:
+        send_signal(pid, signal.SIGSTOP)
     status = job.get_rank_status(1)
-    is_replaying = status.get("activity") == "replaying" and "process_id" in status
-    return {status["process_id"]} - known_pids if is_replaying else set()
+    is_replaying = status.get("activity") == "replaying" and status.get("process_id") in new_pids
+    if is_replaying:
+        send_signal(status["process_id"], signal.SIGKILL)
+        known_pids.add(status["process_id"])
+    for pid in new_pids:
+        send_signal(pid, signal.SIGCONT)
+    return is_replaying
 
 
 job.kill_nodes(1)
 for kill_count in range(4 if IS_CONTROL else 5):
     require_condition(
-        wait_until(find_new_rebuild_pids, 20, 0.002), f"no rebuild started after {kill_count} kills"
+        wait_until(try_kill_rebuild, 20, 0.02), f"no rebuild started after {kill_count} kills"
     )
-    for pid in find_new_rebuild_pids():
-        send_signal(pid, signal.SIGKILL)
-        known_pids.add(pid)
 write_text(job.get_path("continue"))
 status = job.wait_for_exit()
 job.print_messages(4)
