@@ -53,6 +53,13 @@ void ControlLink::drop_messages(FrameKind kind) {
   if (kind == FrameKind::datagram) datagram_count_ = 0;
 }
 
+void ControlLink::request_connection() {
+  if (!outbox_.empty()) return;
+  activity_time_ = Clock::now();
+  is_connection_requested_ = !connection_;
+  dialer_->update_state();
+}
+
 // After simultaneous connects, both ends keep the connection that the lesser peer dialed.
 bool ControlLink::should_keep_connection(const Session& competitor) const {
   return connection_ && is_outgoing_ != competitor.is_outgoing &&
@@ -66,6 +73,7 @@ void ControlLink::attach_session(Session session) {
   connection_ = std::make_shared<Connection>(context_.io_context, session, kReadAheadSize,
                                              context_.counters, static_cast<Owner&>(*this));
   is_outgoing_ = session.is_outgoing;
+  is_connection_requested_ = false;
   activity_time_ = Clock::now();
   if (replacement_policy_.record_session()) progress_time_ = activity_time_;
   slot_ = std::move(session.slot);
@@ -146,12 +154,13 @@ void ControlLink::handle_disconnection(bool is_orderly) {
 }
 
 bool ControlLink::needs_connection() const {
-  if (outbox_.empty()) return false;
+  if (outbox_.empty()) return is_connection_requested_;
   return !connection_ || Clock::now() - activity_time_ >
                              replacement_policy_.get_silence_timeout(context_.get_redial_factor());
 }
 
 void ControlLink::handle_dial_failure(DialFailure failure) {
+  is_connection_requested_ = false;
   host_.record_dial_failure(peer_, failure);
   if (failure == DialFailure::deferred) {
     if (!connection_) progress_time_ = Clock::now();

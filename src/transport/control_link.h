@@ -28,6 +28,8 @@ class ControlLink final : private Connection::Owner {
   void flush_frames();
   void drop_messages(FrameKind kind);
   void attach_session(Session session);
+  // See Transport::connect_peer().
+  void request_connection();
   void redial_peer() { dialer_->advance_attempt(); }
   // Sends a delayed acknowledgement and replaces a silent connection. Returns whether it must be
   // called again.
@@ -60,8 +62,9 @@ class ControlLink final : private Connection::Owner {
   std::shared_ptr<Connection> connection_;
   std::unique_ptr<ConnectionSlot> slot_;
   bool is_outgoing_ = false;
+  bool is_connection_requested_ = false;
 
-  // The latest of: the handshake, a read, and the outbox becoming non-empty.
+  // The latest of: the handshake, a read, and a message or request_connection() at an empty outbox.
   TimePoint activity_time_;
   ReplacementPolicy replacement_policy_;
 

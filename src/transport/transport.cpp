@@ -308,6 +308,12 @@ void Transport::send_datagram(NodeId node, Service service, Bytes message) {
   implementation_->queue_datagram(node, std::move(datagram));
 }
 
+void Transport::connect_peer(Peer peer) {
+  if (peer == implementation_->context.options.self) return;
+  PeerState& state = implementation_->get_state(peer);
+  if (!state.is_retired) state.control.request_connection();
+}
+
 void Transport::redial_node(NodeId node) {
   const DatagramRoute& route = implementation_->datagram_routes[node];
   if (route.dialer) return route.dialer->advance_attempt();

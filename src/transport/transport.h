@@ -142,6 +142,9 @@ class Transport {
   // if a connection attempt fails or is pending with many such messages, and never counts as a
   // stalled link. It may overtake other messages.
   void send_datagram(NodeId node, Service service, Bytes message);
+  // Opens the connection of Lane::control ahead of a message, or makes an open one the last to be
+  // evicted. A failed attempt is not repeated, and never counts as a stalled link.
+  void connect_peer(Peer peer);
   // If datagrams for `node` are waiting for a connection, starts the next attempt now. That
   // replaces the latest attempt, so calls must be rare or a round trip apart.
   void redial_node(NodeId node);

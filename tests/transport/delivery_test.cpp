@@ -29,6 +29,19 @@ TEST_F(DeliveryTest, SimultaneousConnectsEndWithOneConnection) {
   EXPECT_EQ(second.received_ids[first.peer], create_id_range(1000));
 }
 
+TEST_F(DeliveryTest, EarlyConnectionCarriesTheFirstMessage) {
+  create_addresses(2);
+  TestNode& sender = start_node(0);
+  TestNode& receiver = start_node(1);
+  sender.transport.connect_peer(receiver.peer);
+  EXPECT_TRUE(sender.is_quiescent());
+  run_until([&] { return receiver.transport.get_statistics().session_count > 0; });
+  EXPECT_EQ(receiver.transport.get_statistics().received_message_count, 0);
+  sender.send_payload(receiver, Lane::control, 7);
+  EXPECT_TRUE(sender.get_stalled_link(receiver.peer).value().is_connected);
+  run_until([&] { return receiver.received_count == 1; });
+}
+
 TEST_F(DeliveryTest, BulkBuffersAreReleasedAfterAcknowledgement) {
   create_addresses(2);
   TestNode& sender = start_node(0);

@@ -515,17 +515,25 @@ void NodeRuntime::send_message(NodeId destination, Envelope envelope, bool is_bu
   stencils_.send_envelope(destination, std::move(envelope), is_bulk);
 }
 
+void NodeRuntime::prepare_connection(NodeId destination) {
+  transport_.connect_peer(get_peer(destination));
+}
+
+Peer NodeRuntime::get_peer(NodeId member_node) const {
+  const std::vector<Member>& members = configuration_->members;
+  const Member& member = *std::lower_bound(members.begin(), members.end(), Member{member_node, 0});
+  return {member.node, member.incarnation};
+}
+
 void NodeRuntime::send_pieces(NodeId destination, Service service, TrafficClass traffic,
                               std::vector<Bytes> pieces, bool is_bulk) {
   resume_point_.append_id(pieces);
-  const std::vector<Member>& members = configuration_->members;
-  const Member& member = *std::lower_bound(members.begin(), members.end(), Member{destination, 0});
   size_t size = 0;
   for (const Bytes& piece : pieces) size += piece.size();
   record_progress();
   metrics_.record_message(traffic, size);
-  transport_.send_message({member.node, member.incarnation}, service,
-                          is_bulk ? Lane::bulk : Lane::control, std::move(pieces));
+  transport_.send_message(get_peer(destination), service, is_bulk ? Lane::bulk : Lane::control,
+                          std::move(pieces));
 }
 
 void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {

@@ -56,6 +56,7 @@ class NodeRuntime final : private NodeHost {
   using Clock = std::chrono::steady_clock;
 
   void send_message(NodeId destination, Envelope envelope, bool is_bulk) override;
+  void prepare_connection(NodeId destination) override;
   void start_worker(Rank rank, const WorkerStart& start) override;
   void kill_worker(Rank rank) override;
   void send_reply(Rank rank, WorkerReply reply) override;
@@ -84,6 +85,7 @@ class NodeRuntime final : private NodeHost {
   // Decodes a `Message`, and calls handle_message(source node, the message).
   template <class Message, class Handler>
   void connect_service(Service service, Handler handle_message);
+  Peer get_peer(NodeId member_node) const;
   void send_pieces(NodeId destination, Service service, TrafficClass traffic,
                    std::vector<Bytes> pieces, bool is_bulk);
   // Starts the rank in main.

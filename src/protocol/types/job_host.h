@@ -20,6 +20,8 @@ class JobHost {
   // Kills the rank's worker, if it still runs. No further event of that worker is delivered.
   virtual void kill_worker(Rank rank) = 0;
   virtual void send_reply(Rank rank, WorkerReply reply) = 0;
+  // A hint that an urgent message to `destination`, another member, will follow.
+  virtual void prepare_connection(NodeId /*destination*/) {}
 
   // Asks for a configuration in which the rank's incarnation exceeds `incarnation`.
   virtual void report_worker_failure(Rank /*rank*/, uint32_t /*incarnation*/) {}
