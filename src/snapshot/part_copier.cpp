@@ -1,6 +1,7 @@
 #include "snapshot/part_copier.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "common/files.h"
 #include "snapshot/directory.h"
@@ -54,6 +55,7 @@ class PartCopy : public std::enable_shared_from_this<PartCopy> {
     file.append_bytes(reply.bytes.get_view());
     offset_ += reply.bytes.size();
     if (offset_ < request_.part.size_bytes) return {};
+    spdlog::debug("synchronizing a copy of {}", request_.part.file_name);
     file.sync_to_disk();
     PartDescription copy = request_.part;
     copy.file_name = temporary_name_;
@@ -64,6 +66,7 @@ class PartCopy : public std::enable_shared_from_this<PartCopy> {
     }
     std::filesystem::rename(directory_ / temporary_name_, directory_ / request_.part.file_name);
     sync_directory(directory_);
+    spdlog::debug("copied {} from node {}", request_.part.file_name, to_index(request_.source));
     return {};
   } catch (const std::exception& error) {
     ::unlink((directory_ / temporary_name_).c_str());

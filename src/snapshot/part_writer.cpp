@@ -1,6 +1,7 @@
 #include "snapshot/part_writer.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "common/files.h"
 #include "snapshot/directory.h"
@@ -22,11 +23,13 @@ PartDescription write_part_file(const std::filesystem::path& directory, uint64_t
     }
     const std::span<const std::byte> index_bytes = std::as_bytes(std::span(index));
     file.append_bytes(index_bytes);
+    spdlog::debug("synchronizing {}", part.file_name);
     file.sync_to_disk();
     sync_directory(directory);
     part.size_bytes = file.get_size();
     part.entry_count = index.size();
     part.index_checksum = compute_snapshot_checksum(index_bytes);
+    spdlog::debug("wrote {} with {} bytes", part.file_name, part.size_bytes);
     return part;
   } catch (const std::exception& error) {
     pages.cancel_copying(error.what());

@@ -1,6 +1,6 @@
 #include "node/checkpoints/checkpoint_store.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -381,6 +381,8 @@ void CheckpointStore::retain_checkpoints(ShardId shard,
   for (auto next = stored.begin(); next != stored.end();) {
     const auto candidate = next++;
     if (std::ranges::find(checkpoints, candidate->first) != checkpoints.end()) continue;
+    spdlog::debug("freed a checkpoint of shard {} with {} bytes and a log of {}", to_index(shard),
+                  candidate->second.size, candidate->second.log_size);
     release_files(std::move(stored.extract(candidate).mapped().files));
   }
   if (stored.empty()) shards_.erase(entry);

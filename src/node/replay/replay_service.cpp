@@ -51,6 +51,10 @@ void ReplayService::remove_worker(Rank rank) {
 void ReplayService::offer_checkpoint(Rank rank, const CheckpointRequest& request,
                                      FileDescriptor file) {
   const double pause_seconds = 1e-9 * static_cast<double>(request.pause_ns);
+  if (!request.is_part_of_commit) {
+    spdlog::debug("rank {} paused {:.3f} s for a checkpoint of {} bytes", to_index(rank),
+                  pause_seconds, request.size_bytes);
+  }
   ++statistics_.checkpoint_count;
   statistics_.file_bytes += request.size_bytes;
   statistics_.pause_seconds += pause_seconds;
@@ -89,6 +93,7 @@ void ReplayService::handle_lost_protection(Rank rank, const std::string& reason)
 
 void ReplayService::prepare_replay(const ReplayPlan& plan,
                                    std::function<void(ReplayFiles)> on_opened) {
+  spdlog::debug("rank {} replays {} commits", to_index(plan.shard), plan.commit_count);
   ++statistics_.replay_count;
   auto& callback = preparations_[to_rank(plan.shard)];
   callback = std::make_shared<std::function<void(ReplayFiles)>>(std::move(on_opened));

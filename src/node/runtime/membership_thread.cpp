@@ -179,6 +179,7 @@ void MembershipThread::report_failed_start() {
 
 void MembershipThread::report_copies_complete(Epoch epoch, bool can_move_ranks,
                                               const std::string& move_obstacle) {
+  spdlog::debug("the copies of epoch {} are complete", to_index(epoch));
   asio::post(io_context_,
              [=, this] { service_.report_copies_complete(epoch, can_move_ranks, move_obstacle); });
 }

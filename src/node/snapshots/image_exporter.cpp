@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
@@ -208,6 +209,7 @@ void ImageExporter::write_image(Rank rank, const Source& source) {
 
 void ImageExporter::report_part() {
   const std::shared_ptr<Snapshot> snapshot = std::exchange(snapshot_, nullptr);
+  spdlog::debug("wrote the images of barrier {}", snapshot->barrier_count);
   auto json = nlohmann::json::parse(*snapshot->part_description);
   if (json.is_object() && (!snapshot->images.is_empty() || !snapshot->error.empty())) {
     snapshot->images.path_uses = std::move(snapshot->path_uses);

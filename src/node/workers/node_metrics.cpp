@@ -1,5 +1,6 @@
 #include "node/workers/node_metrics.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 namespace tidemark {
@@ -9,6 +10,7 @@ namespace {
 constexpr size_t kSteadyBarrierCount = 8;
 constexpr size_t kFinalBarrierCount = 4;
 constexpr size_t kMaxEventCount = 256;
+constexpr std::chrono::seconds kBarrierLogInterval{1};
 
 double to_seconds(std::chrono::nanoseconds duration) {
   return std::chrono::duration<double>(duration).count();
@@ -48,6 +50,10 @@ void NodeMetrics::record_message(TrafficClass traffic_class, size_t size_bytes) 
 }
 
 void NodeMetrics::record_barrier(uint64_t barrier_count, const ProtocolStatistics& statistics) {
+  if (const auto now = std::chrono::steady_clock::now(); now >= next_barrier_log_time_) {
+    next_barrier_log_time_ = now + kBarrierLogInterval;
+    spdlog::debug("passed barrier {}", barrier_count);
+  }
   current_.barrier_count = barrier_count;
   current_.statistics = statistics;
   append_bounded(barrier_samples_, current_, kSteadyBarrierCount + kFinalBarrierCount + 1);
@@ -56,6 +62,7 @@ void NodeMetrics::record_barrier(uint64_t barrier_count, const ProtocolStatistic
 void NodeMetrics::record_epoch(const Configuration& configuration) {
   const auto now = std::chrono::steady_clock::now();
   if (!epochs_.empty() && !epochs_.back().contains("recovery_seconds")) record_recovery();
+  spdlog::debug("entered epoch {}", to_index(configuration.epoch));
   epoch_start_ = now;
   ++epoch_count_;
   append_bounded(epochs_,
@@ -69,9 +76,11 @@ void NodeMetrics::record_epoch(const Configuration& configuration) {
 
 void NodeMetrics::record_recovery() {
   epochs_.back()["recovery_seconds"] = to_seconds(std::chrono::steady_clock::now() - epoch_start_);
+  spdlog::debug("the recovery has ended");
 }
 
 void NodeMetrics::record_restart(Rank rank, std::chrono::steady_clock::duration start_time) {
+  spdlog::debug("restarted rank {} in {:.3f} s", to_index(rank), to_seconds(start_time));
   append_bounded(restarts_, {{"rank", to_index(rank)}, {"start_seconds", to_seconds(start_time)}},
                  kMaxEventCount);
 }

@@ -55,6 +55,7 @@ class NodeMetrics {
   std::deque<nlohmann::json> epochs_;
   std::deque<nlohmann::json> restarts_;
   std::chrono::steady_clock::time_point epoch_start_;
+  std::chrono::steady_clock::time_point next_barrier_log_time_;
   uint64_t epoch_count_ = 0;
   uint64_t peak_memory_bytes_ = 0;
 };
