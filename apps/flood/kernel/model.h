@@ -48,6 +48,8 @@ struct Model {
   int work_factor = 1;
   // Number of OpenMP threads of each kernel. Does not change the result.
   int thread_count = 1;
+  // All workers add their inflows to one counter in each step. Does not change the result.
+  bool has_global_counter = false;
   // Replaces the physics by a hash over the same stencil, so that changes do not compress.
   bool is_random = false;
   TimeScheme time_scheme = TimeScheme::kBuffered;

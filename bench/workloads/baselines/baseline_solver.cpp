@@ -178,11 +178,25 @@ class BaselineRank {
       communicator_.make_progress();
     });
     halo_.start_exchange(HaloExchange::Axis::kWestEast, next);
-    // Message passing needs no locks: each rank accumulates, and the totals are reduced at the end.
-    for (const uint64_t inflow : total) counter_.add_inflow(inflow);
+    add_inflows(total);
     if (checkpoint != nullptr) checkpoint->finish_checkpoint();
-    wait_barrier(communicator_);
+    // A reduction is also a barrier, but this one precedes the end of the checkpoint.
+    if (!model_.has_global_counter || checkpoint != nullptr) wait_barrier(communicator_);
     if (checkpoint != nullptr) checkpoint->commit_checkpoint();
+  }
+
+  // Message passing needs no locks: each rank accumulates, and the totals are reduced at the end.
+  // A global counter is reduced in each step, and rank 0 accumulates it.
+  void add_inflows(const flood::BoundaryInflows& inflows) {
+    flood::Counter step_counter;
+    for (const uint64_t inflow : inflows) step_counter.add_inflow(inflow);
+    std::array values{step_counter.volume, step_counter.update_count};
+    if (model_.has_global_counter) {
+      reduce_sums(communicator_, values);
+      if (communicator_.get_rank() != 0) return;
+    }
+    counter_.volume += values[0];
+    counter_.update_count += values[1];
   }
 
   // The halo exchanges order the stages, so only a checkpoint needs a barrier.

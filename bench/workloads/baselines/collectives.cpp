@@ -34,6 +34,33 @@ void reduce_minima(Communicator& communicator, std::span<uint64_t> values) {
   }
 }
 
+void reduce_sums(Communicator& communicator, std::span<uint64_t> values) {
+  const int rank = communicator.get_rank();
+  const int rank_count = communicator.get_rank_count();
+  const auto receive_values = [&](int rank_offset, std::span<uint64_t> target) {
+    communicator.start_receive(get_link_at(communicator, rank_offset),
+                               std::as_writable_bytes(target));
+    communicator.wait_for_channel(Channel::kControl);
+  };
+  std::vector<uint64_t> received(values.size());
+  int distance = 1;
+  for (; distance < rank_count && rank % (2 * distance) == 0; distance *= 2) {
+    if (rank + distance >= rank_count) continue;
+    receive_values(distance, received);
+    for (size_t index = 0; index < values.size(); ++index) values[index] += received[index];
+  }
+  if (rank != 0) {
+    communicator.start_send(get_link_at(communicator, -distance), std::as_bytes(values));
+    receive_values(-distance, received);
+    std::ranges::copy(received, values.begin());
+  }
+  while ((distance /= 2) > 0) {
+    if (rank + distance >= rank_count) continue;
+    communicator.start_send(get_link_at(communicator, distance), std::as_bytes(values));
+    communicator.wait_for_channel(Channel::kControl);
+  }
+}
+
 void gather_records(Communicator& communicator, std::span<std::byte> records) {
   const int rank = communicator.get_rank();
   const int rank_count = communicator.get_rank_count();

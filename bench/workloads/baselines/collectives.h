@@ -13,6 +13,9 @@ std::vector<Link> list_collective_links(const Communicator& communicator);
 // Replaces each of `values` by its minimum over all ranks, by dissemination.
 void reduce_minima(Communicator& communicator, std::span<uint64_t> values);
 
+// Replaces each of `values` by its sum over all ranks, on a binomial tree.
+void reduce_sums(Communicator& communicator, std::span<uint64_t> values);
+
 inline void wait_barrier(Communicator& communicator) { reduce_minima(communicator, {}); }
 
 // `records` has one equally sized slot per rank, and each rank has filled its own. Afterwards

@@ -16,6 +16,7 @@ struct WorkloadOptions {
   std::string wet_percent = "60";  // Or "random".
   flood::Layout layout = flood::Layout::kRows;
   std::string scheme = "buffered";
+  bool has_global_counter = false;
   int64_t field_interval = flood::Model().field_interval;
   int64_t timed_step_count = 100;  // One period of the `periodic` baseline.
   int64_t warmup_step_count = 12;

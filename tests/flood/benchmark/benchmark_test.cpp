@@ -93,6 +93,14 @@ TEST_P(SolverLayout, MatchesSerialRunAfterRankZerosNodeIsKilled) {
   expect_serial_checksum_after_kill(0, {"--layout", GetParam()});
 }
 
+TEST(GlobalCounter, MatchesSerialRun) {
+  expect_job_matches_serial(4, 13, get_workload({"--global-counter"}));
+}
+
+TEST(GlobalCounter, MatchesSerialRunAfterNodeIsKilled) {
+  expect_serial_checksum_after_kill(1, {"--global-counter"});
+}
+
 TEST_P(SolverLayout, StagedSchemeMatchesSerialRunAfterNodeIsKilled) {
   expect_serial_checksum_after_kill(GetParam() == "columns" ? 1 : 0,
                                     select_staged_scheme({"--layout", GetParam()}));
@@ -115,6 +123,15 @@ ProcessResult run_socket_baseline(const Arguments& arguments,
   return run_program(build_command(
       program, join_arguments(arguments, {"--hosts", fmt::format("{0},{0},{0}", address),
                                           "--base-port", "9000"})));
+}
+
+TEST(GlobalCounter, BaselinesMatchSerialRun) {
+  const Arguments workload = get_workload({"--global-counter"});
+  for (const Arguments& options : {Arguments{"--system", "halo", "--workers", "13"},
+                                   Arguments{"--system", "partner", "--workers", "6"}}) {
+    EXPECT_EQ(extract_checksum(run_socket_baseline(join_arguments(workload, options))),
+              compute_serial_checksum(workload));
+  }
 }
 
 class Baseline : public testing::TestWithParam<std::tuple<std::string, std::string>> {};
