@@ -1,5 +1,7 @@
 #include "diagnosis/hot_spots.h"
 
+#include "protocol/types/page_order.h"
+
 namespace tidemark {
 namespace {
 
@@ -55,15 +57,17 @@ void HotSpots::record_acquire(LockId lock, double wait_seconds) {
 
 json HotSpots::list_pages(const HomeMap& home_map) const {
   json::array_t pages;
+  PageOrders orders;
   for (const BlockId block : find_most_used_keys(blocks_, kListedCount)) {
     const Region* region = home_map.find_region(block);
     if (region == nullptr) continue;  // It has been freed.
-    const uint64_t offset = (to_index(block) - to_index(region->first_block)) * kBlockSize;
+    orders.add_region(*region);
     for (unsigned index = 0; index < kPagesPerBlock; ++index) {
       const uint32_t copy_count = blocks_.at(block).copy_counts[index];
       if (copy_count == 0) continue;
+      const uint64_t page = orders.translate_page(block, index, Numbering::view);
       pages.push_back({{"region", region->name},
-                       {"offset", offset + index * kPageSize},
+                       {"offset", page * kPageSize - to_index(region->first_block) * kBlockSize},
                        {"copy_count", copy_count}});
     }
   }

@@ -53,7 +53,8 @@ void Profiler::record_writes(Rank rank, const WorkerRequest& request) {
 void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::time_point now) {
   if (options_.is_profiling) record_writes(rank, request);
   Timeline& timeline = timelines_[rank];
-  if (std::holds_alternative<FetchRequest>(request)) {
+  if (std::holds_alternative<FetchRequest>(request) ||
+      std::holds_alternative<OrderRequest>(request)) {
     enter_phase(rank, timeline, Phase::fetch, now);
   } else if (const auto* commit = std::get_if<CommitRequest>(&request)) {
     if (commit->kind != CommitKind::release) timeline.base_phase = Phase::barrier;

@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "protocol/types/page_order.h"
 #include "protocol/types/page_store.h"
 
 namespace tidemark {
@@ -20,6 +21,7 @@ namespace tidemark {
 class FrozenPages {
  public:
   struct BlockCopy {
+    // View pages.
     PageSet pages;
     // The pages without gaps.
     Bytes contents;
@@ -27,11 +29,14 @@ class FrozenPages {
 
   // `pages` names each block once. Blocks of `store` must keep their addresses, and the store must
   // outlive this object. Copies occupy at most `max_copy_count` (at least 2) blocks of memory.
-  FrozenPages(PageStore& store, const std::vector<PageSet>& pages, size_t max_copy_count);
+  // `orders` translates `pages`, which are node pages.
+  FrozenPages(PageStore& store, std::vector<PageSet> pages, size_t max_copy_count,
+              PageOrders orders = {});
   ~FrozenPages() { cancel_copying("the snapshot was abandoned"); }
 
-  // Must precede each change of `block`. Waits if the memory for copies is exhausted, and cancels
-  // if the disk makes no progress meanwhile, because a silent node is evicted.
+  // One thread calls this before each change of a node `block`. Waits if the memory for copies is
+  // exhausted, and cancels if the disk makes no progress meanwhile, because a silent node is
+  // evicted.
   void preserve_block(BlockId block);
   // Blocks. Returns nothing after the last block. Throws std::runtime_error after a cancellation.
   std::optional<BlockCopy> take_copy();
@@ -41,18 +46,29 @@ class FrozenPages {
  private:
   struct Source {
     PageMask pages = 0;
+    // It is null for a permuted block.
     const std::byte* block = nullptr;
     bool is_being_copied = false;
   };
+  struct PermutedBlock {
+    const std::byte* address = nullptr;
+    // The frozen pages that preserve_block() has not handled. Only that function accesses them.
+    PageMask unpreserved_pages = 0;
+  };
 
+  void preserve_view_block(BlockId block);
+  const std::byte* get_permuted_page(BlockId view_block, unsigned index) const;
   void copy_ahead(const std::vector<PageSet>& pages);
   // Does nothing if another thread has begun to copy the block. Releases `lock` meanwhile.
   void copy_block(std::unique_lock<std::mutex>& lock, BlockId block);
 
   const size_t max_copy_count_;
+  const PageOrders orders_;
+  // By node block. Only the constructor inserts.
+  std::unordered_map<BlockId, PermutedBlock> permuted_blocks_;
   std::mutex mutex_;
   std::condition_variable changed_;
-  // Blocks whose copy is not complete.
+  // View blocks whose copy is not complete.
   std::unordered_map<BlockId, Source> sources_;
   std::deque<BlockCopy> copies_;
   std::optional<std::string> cancellation_reason_;
@@ -67,7 +83,7 @@ class CopyOnWriteStore final : public PageStore {
 
   // Replaces the pages that were frozen before. They are preserved while the result has an owner.
   std::shared_ptr<FrozenPages> freeze_pages(const std::vector<PageSet>& pages,
-                                            size_t max_copy_count);
+                                            size_t max_copy_count, PageOrders orders = {});
 
   void apply_diff(const BlockDiff& diff) override;
   void prefetch_bytes(Area area, const BlockDiff& diff) override {

@@ -43,6 +43,18 @@ TEST(FirstTouches, OfColumnsTilesAndReversedRanksKeepEqualParts) {
   EXPECT_THAT(infer_parts({3000, 2000, 1000, 0}), IsEmpty());
 }
 
+TEST(FirstTouches, OfMostRanksInDifferentColumnsGiveTheRowSize) {
+  EXPECT_EQ(infer_row_size({{20000, 0}, {}, {20000, 800}, {20000, 1600}}), 20000);
+  EXPECT_EQ(infer_row_size({{20000, 0}, {}, {20000, 800}, {20008, 1600}}), 0);
+  EXPECT_EQ(infer_row_size({{20000, 0}}), 0);
+  EXPECT_EQ(infer_row_size({{}, {}}), 0);
+}
+
+TEST(FirstTouches, InTheBoundaryColumnOfRowStripsOrInRegularTilesGiveNoRowSize) {
+  EXPECT_EQ(infer_row_size({{20000, 0}, {20000, 0}, {20000, 0}}), 0);
+  EXPECT_EQ(infer_row_size({{20000, 0}, {20000, 4000}, {20000, 0}, {20000, 4000}}), 0);
+}
+
 TEST(FirstTouches, LimitTheReadAheadFromWithinAStrip) {
   HomeMap map(2);
   map.add_region({"grid", 16 * kBlockSize});

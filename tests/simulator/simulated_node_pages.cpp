@@ -70,7 +70,8 @@ bool SimulatedNode::return_missing_pages(WorkerProcess& worker, ReplayPoint poin
   return false;
 }
 
-void SimulatedNode::write_part(uint64_t barrier_count, std::vector<PageSet> pages) {
+void SimulatedNode::write_part(uint64_t barrier_count, std::vector<PageSet> pages,
+                               PageOrders /*orders*/) {
   if (context_.scenario.checks_stored_pages) {
     loop_.write_trace("node {} writes its part of barrier {}: {}", to_index(member_.node),
                       barrier_count, format_value(pages));

@@ -129,6 +129,38 @@ TEST_F(SnapshotStorage, ChangesAfterFreezingAreNotSaved) {
   EXPECT_EQ(saved_size, 40 * count_pages(kPages) * kPageSize);
 }
 
+// The background thread copies only the first 40 view blocks until a copy is taken.
+TEST_F(SnapshotStorage, PermutedPagesAreSavedAtTheirAddressesDespiteLaterChanges) {
+  constexpr uint32_t kRegionBlockCount = 72;
+  const PageOrders orders({{.size = kRegionBlockCount * kBlockSize + 1, .row_size_bytes = 21000}});
+  std::vector<PageSet> page_sets;
+  for (uint32_t index = 0; index <= kRegionBlockCount; ++index) {
+    const BlockId block{index};
+    page_sets.push_back({block, index == kRegionBlockCount ? 1 : kPages << index % 60});
+    for_each_page(page_sets.back().pages, [&](unsigned page) {
+      const uint64_t view_page = orders.translate_page(block, page, Numbering::view);
+      std::memcpy(store_.get_block(Area::replica, block) + page * kPageSize, &view_page, 8);
+    });
+  }
+  const auto pages = store_.freeze_pages(page_sets, 80, orders);
+  for (const PageSet& set : page_sets)
+    std::memset(store_.get_block(Area::replica, set.block), 1, kBlockSize);
+
+  std::set<BlockId> blocks;
+  size_t page_count = 0;
+  while (const auto copy = pages->take_copy()) {
+    EXPECT_TRUE(blocks.insert(copy->pages.block).second);
+    const std::byte* contents = copy->contents.data();
+    for_each_page(copy->pages.pages, [&](unsigned page) {
+      EXPECT_EQ(load_unaligned<uint64_t>(contents),
+                to_index(copy->pages.block) * kPagesPerBlock + page);
+      contents += kPageSize;
+      ++page_count;
+    });
+  }
+  EXPECT_EQ(page_count, kRegionBlockCount * count_pages(kPages) + 1);
+}
+
 TEST_F(SnapshotStorage, StalledDiskFailsSnapshotInsteadOfExceedingMemory) {
   const auto pages = store_.freeze_pages(fill_blocks(40, 7), 4);
   fill_blocks(40, 8);

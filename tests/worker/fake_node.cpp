@@ -8,13 +8,14 @@
 
 namespace tidemark::test {
 
-FakeNode::FakeNode(uint64_t memory_limit_bytes)
+FakeNode::FakeNode(uint64_t memory_limit_bytes, bool has_page_orders)
     : channel_(io_context_,
                {.worker_count = 1,
                 .base_address = kBaseAddress,
                 .memory_limit_bytes = memory_limit_bytes,
                 .cores_per_worker = 3,
-                .restart = {.mode = RestartMode::phases}},
+                .restart = {.mode = RestartMode::phases},
+                .has_page_orders = has_page_orders},
                memory_file_.get(),
                [this](const WorkerRequest& request) {
                  std::visit([this](const auto& value) { handle_request(value); }, request);
@@ -84,8 +85,15 @@ void FakeNode::handle_request(const InitializeRequest& /*request*/) {
   channel_.send_reply(Initialized{});
 }
 
-void FakeNode::handle_request(const MapRegionRequest& /*request*/) {
+void FakeNode::handle_request(const MapRegionRequest& request) {
+  region_size_ = std::max(region_size_, request.size);
   channel_.send_reply(RegionMapped{});
+}
+
+void FakeNode::handle_request(const OrderRequest& request) {
+  if (request.awaits_placement && !state_.row_size_bytes)
+    state_.row_size_bytes = request.items.at(0).pattern.row_size_bytes;
+  channel_.send_reply(OrdersFound{{{BlockId{0}, region_size_, state_.row_size_bytes}}});
 }
 
 PageSource FakeNode::locate_pages(BlockId block, PageMask pages) {

@@ -22,6 +22,8 @@ struct NodeState {
   // This many sources of Fetched are discarded before the worker reads them.
   unsigned discarded_source_count = 0;
   bool delays_grants = false;
+  // That of the one region. If it is unset, the first report of the worker decides it.
+  std::optional<uint64_t> row_size_bytes;
 
   // Observations.
   size_t fetch_count = 0;
@@ -35,7 +37,7 @@ struct NodeState {
 
 class FakeNode {
  public:
-  explicit FakeNode(uint64_t memory_limit_bytes);
+  explicit FakeNode(uint64_t memory_limit_bytes, bool has_page_orders = false);
   ~FakeNode();
 
   // Duplicates of the worker's descriptors, for its constructor.
@@ -59,6 +61,7 @@ class FakeNode {
  private:
   void handle_request(const InitializeRequest& request);
   void handle_request(const MapRegionRequest& request);
+  void handle_request(const OrderRequest& request);
   void handle_request(const FetchRequest& request);
   void handle_request(const StageRequest& request);
   void handle_request(const DrainRequest& request);
@@ -80,6 +83,7 @@ class FakeNode {
   NodeChannel channel_;
   NodeState state_;
   uint64_t barrier_count_ = 0;
+  uint64_t region_size_ = 0;
   std::map<BlockId, PageMask> stored_pages_;
   std::map<BlockId, PageMask> stale_pages_;
   std::map<BlockId, std::vector<BlockDiff>> staged_diffs_;

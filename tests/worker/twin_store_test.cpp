@@ -26,7 +26,8 @@ TEST_P(UnusedTwins, AreFreedByTheSecondTrim) {
   const NodeMemory node_memory(file.get(), PROT_READ);
   const AddressSpace space(kBaseAddress);
   PageTable table;
-  TwinStore twins(table, space, node_memory);
+  const NodePages node_pages(node_memory);
+  TwinStore twins(table, space, node_pages);
   for (size_t index = 0; index < GetParam(); ++index) {
     twins.create_twins(to_block(index * kPagesPerBlock), kAllPages);
   }
@@ -69,7 +70,8 @@ class TwinCompaction : public testing::Test {
   const NodeMemory node_memory_{file_.get(), PROT_READ};
   AddressSpace space_{kBaseAddress};
   PageTable table_;
-  TwinStore twins_{table_, space_, node_memory_};
+  const NodePages node_pages_{node_memory_};
+  TwinStore twins_{table_, space_, node_pages_};
   std::mt19937 random_{1};
   std::map<size_t, std::vector<std::byte>> old_pages_;
 };

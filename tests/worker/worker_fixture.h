@@ -14,8 +14,9 @@ class WorkerFixture : public ::testing::Test {
   static constexpr size_t kPageCount = 16384;
   static constexpr LockId kLock{7};
 
-  explicit WorkerFixture(uint64_t memory_limit_bytes = uint64_t{1} << 30)
-      : node_(memory_limit_bytes) {
+  explicit WorkerFixture(uint64_t memory_limit_bytes = uint64_t{1} << 30,
+                         bool has_page_orders = false)
+      : node_(memory_limit_bytes, has_page_orders) {
     static std::once_flag handler_flag;
     std::call_once(handler_flag, install_fault_handler, handle_fault);
     current_fixture_ = this;

@@ -232,6 +232,8 @@ void add_program_options(CLI::App& app, LaunchOptions& launch) {
              {{"if-faster", StencilPolicy::if_faster},
               {"always", StencilPolicy::always},
               {"never", StencilPolicy::never}});
+  app.add_flag("--reorder-pages", launch.job.reorders_pages,
+               "Detect column strips in ordinary regions, and group their pages by column");
   add_snapshot_options(app, launch.job.snapshots);
   add_text(app, "--drain-signal", "NAME",
            "Signal that makes the receiving node leave the job, such as USR2 (default: none)",

@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, domain_names, work
                                    membership_directory, etcd_endpoints, etcd_port, run_directory,
                                    has_launcher, is_verbose, is_interactive, stencil_policy,
                                    polling_policy, restart, snapshots, diagnosis, is_doctor,
-                                   doctor_grid_size_bytes, drain_signal_number)
+                                   doctor_grid_size_bytes, drain_signal_number, reorders_pages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report, is_job_result)
 // NOLINTEND
 
@@ -42,6 +42,7 @@ std::string describe_layout(const JobDescription& job) {
        job.base_address, job.diagnosis.is_checking_races, job.is_doctor,
        job.snapshots.directory.empty(), job.snapshots.resume_directory.empty(), job.restart.mode,
        job.restart.replication, job.restart.has_exclusive_pages});
+  if (job.reorders_pages) layout.push_back("--reorder-pages");
   if (!job.domain_names.empty()) layout.push_back(get_domain_indices(job.domain_names));
   return layout.dump();
 }

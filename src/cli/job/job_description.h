@@ -47,6 +47,7 @@ struct JobDescription {
   // If true, the job's output goes to a terminal.
   bool is_interactive = false;
   StencilPolicy stencil_policy = NodeOptions{}.stencil_policy;
+  bool reorders_pages = NodeOptions{}.reorders_pages;
   PollingPolicy polling_policy = NodeOptions{}.polling_policy;
   RestartOptions restart;
   SnapshotOptions snapshots;

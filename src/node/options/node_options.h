@@ -64,6 +64,10 @@ struct NodeOptions {
   // Start of the shared address space in every worker; a multiple of kHugePageSize.
   uint64_t base_address = uint64_t{1} << 45;
   StencilPolicy stencil_policy = StencilPolicy::if_faster;
+  // Column strips in ordinary regions get a PageOrder, which cuts the time of the protocol thread
+  // to a half or less. It is off by default until independent tests have failed to break it. Turn
+  // it on for such strips; see journal/decisions/page-order.md.
+  bool reorders_pages = false;
   RestartOptions restart;
   // The caller of run_node() has called reserve_signal() for the signals of these two.
   SnapshotOptions snapshots;
@@ -72,6 +76,9 @@ struct NodeOptions {
   DiagnosisOptions diagnosis;
   // Where commands such as `tidemark status` may leave requests; see request_files.h.
   std::vector<std::filesystem::path> request_directories;
+
+  // The race detector compares and reports addresses.
+  bool has_page_orders() const { return reorders_pages && !diagnosis.is_checking_races; }
 };
 
 }  // namespace tidemark

@@ -122,6 +122,7 @@ nlohmann::json NodeMetrics::subtract_samples(const Sample& last, const Sample& f
         {"recall_timeout_count", &Statistics::recall_timeout_count},
         {"evicted_page_count", &Statistics::evicted_page_count},
         {"migrated_page_count", &Statistics::migrated_page_count},
+        {"reordered_region_count", &Statistics::reordered_region_count},
         {"combined_page_count", &Statistics::combined_page_count},
         {"revalidation_count", &Statistics::revalidation_count}}) {
     // The protocol's counts start again after an eviction.

@@ -147,6 +147,7 @@ WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
       options.restart,
       options.diagnosis.is_checking_races,
       has_other_hosts(options)};
+  settings.has_page_orders = options.has_page_orders();
   // A trial job must not change the journal of the real one.
   const std::string& directory = options.snapshots.get_journal_directory();
   if (!directory.empty() && !options.snapshots.accepts_used_directory)

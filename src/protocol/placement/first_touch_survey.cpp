@@ -55,6 +55,16 @@ std::vector<uint64_t> infer_part_pages(const std::map<Rank, uint64_t>& first_pag
   return part_pages;
 }
 
+uint64_t infer_row_size(const std::vector<RowPattern>& patterns) {
+  std::map<uint64_t, std::set<uint64_t>> columns_by_row_size;
+  for (const auto& [row_size_bytes, column_offset_bytes] : patterns) {
+    std::set<uint64_t>& columns = columns_by_row_size[row_size_bytes];
+    columns.insert(column_offset_bytes);
+    if (columns.size() > std::max<size_t>(patterns.size() / 2, 1)) return row_size_bytes;
+  }
+  return 0;
+}
+
 void FirstTouchSurvey::add_region(const Region& region) {
   const uint32_t worker_count = node_.configuration->get_worker_count();
   const uint64_t page_count = region.get_page_count();
@@ -86,9 +96,30 @@ bool FirstTouchSurvey::delay_fetch(Rank rank, const FetchRequest& request,
                                    FetchHandler repeat_fetch) {
   const std::optional<FirstTouch> touch = find_unplaced_page(rank, request);
   if (!touch) return false;
-  waiting_fetches_[rank] = {request, std::move(repeat_fetch)};
+  waiting_requests_[rank] = std::bind_front(std::move(repeat_fetch), request);
   node_.send_message(node_.tree.get_parent().value_or(node_.self), *touch);
   return true;
+}
+
+std::optional<OrdersFound> FirstTouchSurvey::find_orders(Rank rank, const OrderRequest& request,
+                                                         Continuation repeat_request) {
+  OrdersFound found;
+  bool must_wait = false;
+  for (const auto& [page, pattern] : request.items) {
+    const Region* region = home_map_.find_region(static_cast<BlockId>(page / kPagesPerBlock));
+    if (region == nullptr) continue;
+    const bool is_placed = !unplaced_regions_.contains(region->first_block);
+    found.items.push_back({region->first_block, region->size,
+                           is_placed ? std::optional(region->row_size_bytes) : std::nullopt});
+    if (is_placed || !request.awaits_placement) continue;
+    must_wait = true;
+    const uint64_t first_page = uint64_t{to_index(region->first_block)} * kPagesPerBlock;
+    node_.send_message(node_.tree.get_parent().value_or(node_.self),
+                       FirstTouch{rank, region->first_block, page - first_page, pattern});
+  }
+  if (!must_wait) return found;
+  waiting_requests_[rank] = std::move(repeat_request);
+  return std::nullopt;
 }
 
 void FirstTouchSurvey::handle_message(NodeId /*source*/, const FirstTouch& touch) {
@@ -101,6 +132,7 @@ void FirstTouchSurvey::handle_message(NodeId /*source*/, const FirstTouch& touch
   if (entry == surveys_.end() || touch.region < entry->second.regions.front()) return;
   Survey& survey = entry->second;
   if (!survey.first_pages.try_emplace(touch.rank, touch.page).second) return;
+  survey.patterns.push_back(touch.pattern);
   survey.tick_count = 0;
   if (has_useless_timeout_ || survey.first_pages.size() == node_.configuration->get_worker_count())
     return place_regions(page_count);
@@ -125,7 +157,13 @@ void FirstTouchSurvey::place_regions(uint64_t page_count) {
       infer_part_pages(survey.first_pages, node_.configuration->get_worker_count(), page_count,
                        node_.options.max_part_imbalance)};
   if (!policy_.admits_placement(placement)) placement.part_pages.clear();
-  has_useless_timeout_ |= survey.tick_count == kTimeoutTickCount && placement.part_pages.empty();
+  placement.row_size_bytes = infer_row_size(survey.patterns);
+  // Those parts count view pages.
+  if (placement.row_size_bytes != 0) placement.part_pages.clear();
+  has_useless_timeout_ |= survey.tick_count == kTimeoutTickCount && placement.part_pages.empty() &&
+                          placement.row_size_bytes == 0;
+  if (placement.row_size_bytes != 0)
+    node_.statistics.reordered_region_count += placement.regions.size();
   const ShardId metadata = node_.configuration->get_metadata_shard();
   log_.append_entry(metadata, placement);
   log_.await_replication({metadata}, [this, placement] { handle_message(node_.self, placement); });
@@ -136,7 +174,7 @@ void FirstTouchSurvey::handle_message(NodeId /*source*/, const RegionPlacement& 
   node_.send_to_children(placement);
   home_map_.place_regions(placement);
   for (const BlockId region : placement.regions) unplaced_regions_.erase(region);
-  for (const auto& [rank, fetch] : std::exchange(waiting_fetches_, {})) fetch.second(fetch.first);
+  for (const auto& [rank, repeat_request] : std::exchange(waiting_requests_, {})) repeat_request();
 }
 
 }  // namespace tidemark

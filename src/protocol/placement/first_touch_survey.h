@@ -18,6 +18,8 @@ namespace tidemark {
 // begins, and *places* all unplaced regions of that size: each rank's part begins at its page. The
 // parts stay equal if those pages do not look like the starts of strips, or if the epoch
 // ends first. See journal/decisions/first-writes.md.
+//
+// A placement also fixes the regions' PageOrder, if the ranks report the rows of column strips.
 class FirstTouchSurvey {
  public:
   using FetchHandler = std::function<void(const FetchRequest&)>;
@@ -31,6 +33,10 @@ class FirstTouchSurvey {
   // Returns whether `request` has an unplaced region. It then calls `repeat_fetch` after the next
   // placement.
   bool delay_fetch(Rank rank, const FetchRequest& request, FetchHandler repeat_fetch);
+  // Returns nothing if `request` must wait. It then calls `repeat_request` after the next
+  // placement.
+  std::optional<OrdersFound> find_orders(Rank rank, const OrderRequest& request,
+                                         Continuation repeat_request);
 
   void handle_message(NodeId source, const FirstTouch& touch);
   void handle_message(NodeId source, const RegionPlacement& placement);
@@ -40,6 +46,8 @@ class FirstTouchSurvey {
   struct Survey {
     std::vector<BlockId> regions;
     std::map<Rank, uint64_t> first_pages;
+    // One for each of those ranks.
+    std::vector<RowPattern> patterns;
     // Since the last new rank.
     unsigned tick_count = 0;
   };
@@ -54,7 +62,7 @@ class FirstTouchSurvey {
   const MigrationPolicy& policy_;
   // The page count of each, by its first block.
   std::map<BlockId, uint64_t> unplaced_regions_;
-  std::map<Rank, std::pair<FetchRequest, FetchHandler>> waiting_fetches_;
+  std::map<Rank, Continuation> waiting_requests_;
   // By page count.
   std::map<uint64_t, Survey> surveys_;
   // Later surveys then end at their first report, so a job waits in vain only once per epoch.
@@ -69,5 +77,10 @@ class FirstTouchSurvey {
 std::vector<uint64_t> infer_part_pages(const std::map<Rank, uint64_t>& first_pages,
                                        uint32_t worker_count, uint64_t page_count,
                                        unsigned max_imbalance);
+
+// Returns Region::row_size_bytes for ranks with these `patterns`. It is 0 unless more than half of
+// them, and at least two, have one row size and different columns. The ranks of row strips or of
+// regular tiles repeat their columns.
+uint64_t infer_row_size(const std::vector<RowPattern>& patterns);
 
 }  // namespace tidemark

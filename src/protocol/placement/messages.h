@@ -6,6 +6,7 @@
 
 #include "protocol/types/home_map.h"
 #include "protocol/types/page_image.h"
+#include "protocol/types/worker_messages.h"
 
 namespace tidemark {
 
@@ -64,13 +65,14 @@ struct RegionReply {
   TIDEMARK_FIELDS(request, region, error_message)
 };
 
-// Up the tree: the rank's fetch waits for the RegionPlacement of `region`.
+// Up the tree: the rank waits for the RegionPlacement of `region`.
 struct FirstTouch {
   Rank rank{};
   BlockId region{};
   // Counted from the start of the region.
   uint64_t page = 0;
-  TIDEMARK_FIELDS(rank, region, page)
+  RowPattern pattern;
+  TIDEMARK_FIELDS(rank, region, page, pattern)
 };
 
 using PlacementMessage =

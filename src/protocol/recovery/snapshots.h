@@ -53,6 +53,8 @@ class Snapshots final : public BarrierParticipant {
   SnapshotHost* host_;
   bool& is_requested_;
   SnapshotHeader header_;
+  // Those of the regions whose pages this epoch has restored.
+  PageOrders restored_orders_;
   // At the root: that of the arrivals at the barrier of `header_`.
   std::optional<UnverifiedResult> unverified_result_;
   SnapshotParts subtree_;

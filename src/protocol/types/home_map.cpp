@@ -73,7 +73,9 @@ void HomeMap::place_regions(const RegionPlacement& placement) {
   ++placement_count_;
   for (const BlockId first_block : placement.regions) {
     const auto region = regions_.find(first_block);
-    if (region != regions_.end()) region->second.part_pages = placement.part_pages;
+    if (region == regions_.end()) continue;
+    region->second.part_pages = placement.part_pages;
+    region->second.row_size_bytes = placement.row_size_bytes;
   }
 }
 

@@ -22,9 +22,12 @@ struct Region {
   // is empty unless the ranks' strips are known, and the parts are then equal. Snapshots do not
   // store it.
   std::vector<uint64_t> part_pages;
+  // Unless it is 0, the protocol numbers the region's pages by its PageOrder. It never changes once
+  // a node has served or received one of them.
+  uint64_t row_size_bytes = 0;
   uint64_t get_page_count() const { return (size + kPageSize - 1) / kPageSize; }
   BlockId get_end_block() const;
-  TIDEMARK_FIELDS(name, size, first_block, array_type, part_pages)
+  TIDEMARK_FIELDS(name, size, first_block, array_type, part_pages, row_size_bytes)
 };
 
 // Sets the initial homes of regions of one size that nobody has accessed; see FirstTouchSurvey. It
@@ -32,9 +35,10 @@ struct Region {
 struct RegionPlacement {
   // Their first blocks. Some may have been freed.
   std::vector<BlockId> regions;
-  // See Region.
+  // See Region for both.
   std::vector<uint64_t> part_pages;
-  TIDEMARK_FIELDS(regions, part_pages)
+  uint64_t row_size_bytes = 0;
+  TIDEMARK_FIELDS(regions, part_pages, row_size_bytes)
 };
 
 struct HomeDiff {

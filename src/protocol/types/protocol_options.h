@@ -46,6 +46,8 @@ struct ProtocolOptions {
   // many times as large or small as equal ones.
   uint64_t min_surveyed_part_page_count = 1024;
   unsigned max_part_imbalance = 4;
+  // See WorkerSettings. Without it, the regions of a snapshot lose their row sizes.
+  bool has_page_orders = false;
   // A changing page that this many nodes cache becomes a combined page (see CombinedPages).
   unsigned min_combining_node_count = 6;
   size_t max_combined_page_count = 32;

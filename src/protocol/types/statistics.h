@@ -42,6 +42,8 @@ struct ProtocolStatistics {
   uint64_t deferred_page_count = 0;
   uint64_t evicted_page_count = 0;
   uint64_t migrated_page_count = 0;
+  // At the root: regions that have got a PageOrder, from a placement or from a snapshot.
+  uint64_t reordered_region_count = 0;
   uint64_t revalidation_count = 0;
   // Copies that a notice for a range had invalidated, and that a barrier found unchanged.
   uint64_t confirmed_page_count = 0;

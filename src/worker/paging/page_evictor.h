@@ -5,7 +5,7 @@
 
 #include "channel/memory_ledger.h"
 #include "restart/system/library_thread.h"
-#include "worker/paging/worker_context.h"
+#include "worker/paging/page_translator.h"
 
 namespace tidemark {
 
@@ -17,7 +17,7 @@ class PageEvictor {
  public:
   // Starts a thread that evicts when other processes need memory.
   // The constructor and the destructor do not require the mutex.
-  explicit PageEvictor(WorkerContext& context);
+  PageEvictor(WorkerContext& context, PageTranslator& translator);
   ~PageEvictor();
 
   void add_resident_block(BlockId block);
@@ -60,6 +60,7 @@ class PageEvictor {
   void trim_page_tables();
 
   WorkerContext& context_;
+  PageTranslator& translator_;
   OwnedStates<EvictionState> states_{context_.table};
   MemoryLedger ledger_;
   MemoryLedger::AccountId account_;

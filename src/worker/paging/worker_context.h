@@ -64,11 +64,11 @@ struct WorkerContext {
   AddressSpace space{channel.get_settings().base_address};
   PageProtection protection{table, space, PageProtection::get_default_budget(),
                             [this](PageSet pages) { recorder.record_first_access(pages); }};
-  TwinStore twins{table, space, channel.get_node_memory()};
+  NodePages node_pages{channel.get_node_memory()};
+  TwinStore twins{table, space, node_pages};
   InputLog log{channel};
   ViewRecorder recorder{table, space, log};
-  ResidentPages resident_pages{table,      space, channel.get_node_memory(),
-                               protection, twins, recorder};
+  ResidentPages resident_pages{table, space, node_pages, protection, twins, recorder};
   // Bytes of the diffs that were staged in the open interval.
   size_t staged_size = 0;
   // The maximum of that in the earlier intervals, halved for each later one.

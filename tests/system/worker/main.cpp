@@ -17,6 +17,7 @@ void check_equal(uint64_t actual, uint64_t expected, const char* name, size_t in
 int main(int argument_count, char** arguments) {
   using namespace tidemark::test;
   Scenarios scenarios = get_consistency_scenarios();
+  scenarios.merge(get_column_scenarios());
   scenarios.merge(get_lifecycle_scenarios());
   if (argument_count < 2 || !scenarios.contains(arguments[1])) {
     fmt::print(stderr, "the first argument must name a scenario\n");

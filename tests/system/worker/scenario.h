@@ -21,6 +21,7 @@ struct Scenario {
 
 using Scenarios = std::map<std::string, Scenario>;
 
+Scenarios get_column_scenarios();
 Scenarios get_consistency_scenarios();
 Scenarios get_lifecycle_scenarios();
 
