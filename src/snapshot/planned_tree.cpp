@@ -1,10 +1,18 @@
 #include "snapshot/planned_tree.h"
 
+#include <climits>
+
 #include "common/files.h"
 
 namespace tidemark {
+namespace {
 
 namespace fs = std::filesystem;
+
+// The path of an entry of a deeper directory may exceed PATH_MAX.
+constexpr size_t kMaxListedPathSize = PATH_MAX - NAME_MAX - 1;
+
+}  // namespace
 
 bool PlannedFile::has_identity(InodeIdentity identity) const {
   return std::ranges::any_of(identities,
@@ -99,6 +107,33 @@ bool PlannedTree::is_empty(const PlannedFile& directory) const {
   return std::all_of(begin(entries), end(entries), [&](const fs::directory_entry& entry) {
     return directory.entries.contains(entry.path().filename());
   });
+}
+
+fs::path PlannedTree::find_unexpected_file(
+    PlannedFile& directory, const std::function<bool(const std::string&)>& is_expected) {
+  for (std::vector directories{std::pair(&directory, std::string())}; !directories.empty();) {
+    const auto [parent, prefix] = std::move(directories.back());
+    directories.pop_back();
+    // Only a directory or an unexpected name needs a lookup.
+    if (!parent->present_path.empty() && parent->present_path.native().size() < kMaxListedPathSize) {
+      revalidate_directory(parent->present_path);
+      for (const fs::directory_entry& entry : fs::directory_iterator(
+               parent->present_path, fs::directory_options::skip_permission_denied)) {
+        const std::string name = entry.path().filename();
+        if (!is_expected(fmt::format("{}/{}", prefix, name)) ||
+            (!entry.is_symlink() && entry.is_directory())) {
+          find_entry(*parent, name);
+        }
+      }
+    }
+    for (const auto& [name, file] : parent->entries) {
+      if (file == nullptr) continue;
+      std::string path = fmt::format("{}/{}", prefix, name);
+      if (!file->present_path.empty() && !is_expected(path)) return file->present_path;
+      if (file->type == S_IFDIR) directories.emplace_back(file, std::move(path));
+    }
+  }
+  return {};
 }
 
 void PlannedTree::set_entry(const fs::path& path, PlannedFile* file) {

@@ -29,6 +29,13 @@ bool replaces_path(UndoAction action) {
 
 bool is_identity_stable(const UndoRecord& record) { return record.parent.inode != 0; }
 
+// Python's bytecode has no records, nor have the names that NFS and FUSE give to unlinked open files.
+bool is_unrecorded_name(const fs::path& path) {
+  const std::string name = path.filename();
+  return name == "__pycache__" || path.parent_path().filename() == "__pycache__" ||
+         name.starts_with(".nfs") || name.starts_with(".fuse_hidden");
+}
+
 class RollbackPlanner {
  public:
   RollbackPlanner(const UndoDirectory& journal, uint64_t barrier_count)
@@ -61,6 +68,8 @@ class RollbackPlanner {
   // Throws unless each byte of `range` is the job's, zero, or one that the step restores.
   void prove_range(const RollbackStep& step, const UndoRecord& record, PlannedFile& file,
                    FileRange range);
+  // Throws if `file` is a directory with a name that it has not had when the job has moved it.
+  void prove_names(const UndoRecord& record, PlannedFile& file);
   // Returns a name that the removed file of `record` still has, or an empty path.
   fs::path find_other_name(const UndoRecord& record);
   // Whether a remaining step replaces `path` or a directory above it.
@@ -291,6 +300,25 @@ void RollbackPlanner::prove_range(const RollbackStep& step, const UndoRecord& re
   }
 }
 
+void RollbackPlanner::prove_names(const UndoRecord& record, PlannedFile& file) {
+  if (file.type != S_IFDIR) return;
+  // A rank records a name only once, and that step proves the file.
+  const auto has_earlier_record = [&](const std::string& path) {
+    const auto replacement = plan_.replaced_paths.find(path);
+    return replacement != plan_.replaced_paths.end() && replacement->second < step_index_;
+  };
+  const fs::path foreign_path = tree_.find_unexpected_file(file, [&](const std::string& name) {
+    return std::ranges::binary_search(record.name_checksums, compute_name_checksum(name)) ||
+           is_unrecorded_name(name) ||
+           (record.action == UndoAction::reverse_rename &&
+            (has_earlier_record(record.path + name) ||
+             has_earlier_record(record.other_path + name)));
+  });
+  if (foreign_path.empty()) return;
+  throw ForeignChange(fmt::format("another program has created {}{}", foreign_path.string(),
+                                  fs::is_directory(foreign_path) ? " or a file in it" : ""));
+}
+
 void RollbackPlanner::plan_bytes(RollbackStep& step, const UndoRecord& record) {
   PlannedFile& file = require_file(step, record);
   const FileRange saved_range{record.offset, record.offset + step.byte_count};
@@ -321,6 +349,7 @@ void RollbackPlanner::vacate_path(RollbackStep& step, const UndoRecord& record) 
     throw ForeignChange(fmt::format("another program has created {}{}", record.path,
                                     file->type == S_IFDIR ? " or a file in it" : ""));
   }
+  prove_names(record, *file);
   expect_present_status(step, *file);
   step.removes_file = true;
   --file->link_count;
@@ -412,7 +441,9 @@ Decision RollbackPlanner::plan_rename(RollbackStep& step, const UndoRecord& reco
     throw InapplicableRecord(fmt::format("neither {} nor {} is the file that the program renamed",
                                          record.path, record.other_path));
   }
+  prove_names(record, *target);
   vacate_path(step, record);
+  plan_.renamed_paths.insert(record.other_path);
   tree_.set_entry(record.other_path, nullptr);
   tree_.set_entry(record.path, target);
   return Decision::apply;

@@ -39,6 +39,8 @@ struct RollbackPlan {
   FileStates file_states;
   // The paths that the steps remove or replace, each with the index of its first such step.
   std::map<std::filesystem::path, size_t> replaced_paths;
+  // The paths that they rename.
+  std::set<std::filesystem::path> renamed_paths;
 };
 
 // Changes nothing. Throws std::runtime_error with the path if a record would discard a byte or a

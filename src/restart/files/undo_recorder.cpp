@@ -13,6 +13,7 @@
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
 #include "restart/files/undo_intents.h"
+#include "restart/files/undo_metadata.h"
 #include "restart/files/used_paths.h"
 #include "restart/process/translated_calls.h"
 #include "restart/system/proc_files.h"
@@ -76,27 +77,6 @@ struct statx read_status(const std::string& path, int flags = AT_SYMLINK_NOFOLLO
   struct statx status {};
   call_kernel(SYS_statx, AT_FDCWD, path.c_str(), flags, STATX_BASIC_STATS | STATX_BTIME, &status);
   return status;
-}
-
-bool is_empty_directory(const std::string& path) {
-  bool is_empty = true;
-  return for_each_entry(path.c_str(),
-                        [&](std::string_view name) { is_empty &= name == "." || name == ".."; }) &&
-         is_empty;
-}
-
-// Omits those that cannot be read.
-std::map<std::string, std::string> read_extended_attributes(const std::string& path) {
-  std::map<std::string, std::string> attributes;
-  std::string names(XATTR_LIST_MAX, '\0');
-  names.resize(std::max(call_kernel(SYS_llistxattr, path.c_str(), names.data(), names.size()), 0L));
-  for (const char* name = names.c_str(); name < names.data() + names.size();
-       name += std::strlen(name) + 1) {
-    std::string value(XATTR_SIZE_MAX, '\0');
-    const long size = call_kernel(SYS_lgetxattr, path.c_str(), name, value.data(), value.size());
-    if (size >= 0) attributes[name] = value.substr(0, size);
-  }
-  return attributes;
 }
 
 // The file that link() or linkat() gives another name.
@@ -251,8 +231,10 @@ void UndoRecorder::record_import(const std::string& source, const std::string& t
     const Handle file(source, O_PATH);
     return write_intent(describe_unchecked_file(file.get()), file.get());
   }
-  append_record(
-      {.action = UndoAction::remove_tree, .path = target, .identity = get_inode_identity(status)});
+  UndoRecord record{
+      .action = UndoAction::remove_tree, .path = target, .identity = get_inode_identity(status)};
+  if (S_ISDIR(status.stx_mode)) record.name_checksums = compute_name_checksums(source);
+  append_record(std::move(record));
 }
 
 void UndoRecorder::record_removal(const Call& call) {
@@ -266,7 +248,9 @@ void UndoRecorder::record_removal(const Call& call) {
   save_entry(target);
   if (is_exempt_path(path)) return is_exempt_path(target) ? void() : record_import(path, target);
   if (is_new_file(path, *status)) return;
-  append_record({UndoAction::reverse_rename, path, target});
+  UndoRecord record{UndoAction::reverse_rename, path, target};
+  if (S_ISDIR(status->st_mode)) record.name_checksums = compute_name_checksums(path);
+  append_record(std::move(record));
   if (const auto parent = find_status(get_parent(path)))
     entries_.erase({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))});
 }

@@ -73,9 +73,10 @@ bool for_each_line(const char* path, Visitor&& visit) {
   }
 }
 
-// Calls `visit` with the name of each entry of a directory. Returns false if that is unreadable.
+// Calls `visit` with the name and the d_type of each entry of a directory. Returns false if that is
+// unreadable.
 template <class Visitor>
-bool for_each_entry(const char* path, Visitor&& visit) {
+bool for_each_typed_entry(const char* path, Visitor&& visit) {
   const RawFile directory(path);
   alignas(dirent64) std::array<char, 4096> buffer;
   while (true) {
@@ -83,10 +84,16 @@ bool for_each_entry(const char* path, Visitor&& visit) {
     if (size <= 0) return size == 0;
     for (long offset = 0; offset < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
-      visit(entry->d_name);
+      visit(entry->d_name, entry->d_type);
       offset += entry->d_reclen;
     }
   }
+}
+
+// Likewise with the name alone.
+template <class Visitor>
+bool for_each_entry(const char* path, Visitor&& visit) {
+  return for_each_typed_entry(path, [&](const char* name, unsigned char) { visit(name); });
 }
 
 // Likewise with the number of each entry of a directory such as /proc/self/task.
