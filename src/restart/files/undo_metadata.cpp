@@ -1,12 +1,31 @@
 #include "restart/files/undo_metadata.h"
 
+#include <sys/sysmacros.h>
+
 #include <algorithm>
 #include <climits>
 
+#include "restart/descriptors/renamed_nfs_files.h"
 #include "restart/files/undo_writer.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
+
+FileKey read_file_key(int descriptor) {
+  struct statx status {};
+  call_kernel(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
+  FileKey key{makedev(status.stx_dev_major, status.stx_dev_minor), get_inode_identity(status)};
+  if (const uint64_t handle_hash = hash_nfs_handle(descriptor))
+    key.identity.birth_time_ns = static_cast<int64_t>(handle_hash);
+  return key;
+}
+
+FileKey read_file_key(const std::string& path) {
+  const long handle = call_kernel(SYS_open, path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
+  const FileKey key = read_file_key(static_cast<int>(handle));
+  call_kernel(SYS_close, handle);
+  return key;
+}
 
 bool is_empty_directory(const std::string& path) {
   bool is_empty = true;

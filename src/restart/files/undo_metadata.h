@@ -9,6 +9,18 @@
 
 namespace tidemark {
 
+// Identifies a file or a directory within one process. A later file with the same inode number has
+// another key if the file system has birth times, or is NFS.
+struct FileKey {
+  uint64_t device = 0;
+  // On NFS, a hash of the file handle replaces the birth time. Other hosts get the same value.
+  InodeIdentity identity;
+  auto operator<=>(const FileKey&) const = default;
+};
+
+FileKey read_file_key(int descriptor);
+// It does not follow a symbolic link.
+FileKey read_file_key(const std::string& path);
 bool is_empty_directory(const std::string& path);
 // Omits those that cannot be read.
 std::map<std::string, std::string> read_extended_attributes(const std::string& path);

@@ -13,7 +13,6 @@
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
 #include "restart/files/undo_intents.h"
-#include "restart/files/undo_metadata.h"
 #include "restart/files/used_paths.h"
 #include "restart/process/translated_calls.h"
 #include "restart/system/proc_files.h"
@@ -136,10 +135,9 @@ void UndoRecorder::finish_call(const Call& call, long result, bool is_synced) {
   if (!intent) return;
   writer_.add_intent(*intent, position_.barrier_count);
   if (!is_creating_file_) return;
-  const struct stat status = get_descriptor_status(descriptor).status;
-  files_[{status.st_dev, status.st_ino}] = {.is_new = true};
-  if (intent->identity.inode != 0)
-    writer_.add_created_mark(intent->identity, position_.barrier_count);
+  const FileKey key = read_file_key(descriptor);
+  files_[key] = {.is_new = true};
+  if (intent->identity.inode != 0) writer_.add_created_mark(key.identity, position_.barrier_count);
 }
 
 void UndoRecorder::cancel_records() {
@@ -148,7 +146,7 @@ void UndoRecorder::cancel_records() {
     writer_.add_intent({.kind = IntentKind::cancellation, .record = record},
                        position_.barrier_count);
   writer_.write_intents(/*is_durable=*/true);
-  for (const InodeKey& key : call_files_) {
+  for (const FileKey& key : call_files_) {
     files_.erase(key);
     timed_files_.erase(key);
   }
@@ -251,8 +249,7 @@ void UndoRecorder::record_removal(const Call& call) {
   UndoRecord record{UndoAction::reverse_rename, path, target};
   if (S_ISDIR(status->st_mode)) record.name_checksums = compute_name_checksums(path);
   append_record(std::move(record));
-  if (const auto parent = find_status(get_parent(path)))
-    entries_.erase({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))});
+  entries_.erase({read_file_key(get_parent(path)), path});
 }
 
 void UndoRecorder::record_attribute(const Call& call) {
@@ -270,8 +267,9 @@ void UndoRecorder::record_attribute(const Call& call) {
   }
   if (number == SYS_utime || number == SYS_utimes || number == SYS_futimesat ||
       number == SYS_utimensat) {
-    if (!timed_files_.insert({status->st_dev, status->st_ino}).second) return;
-    call_files_.emplace_back(status->st_dev, status->st_ino);
+    const FileKey key = read_file_key(path);
+    if (!timed_files_.insert(key).second) return;
+    call_files_.push_back(key);
     return append_record({UndoAction::restore_time, path});
   }
   failure_ = FixedMessage("the program called {} on {}", call.name, path);
@@ -295,7 +293,7 @@ void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
   struct stat status = get_descriptor_status(descriptor).status;
   // An image has the contents of an open file without a name.
   if (!S_ISREG(status.st_mode) || status.st_nlink == 0 || begin < 0) return;
-  const auto [entry, is_first] = files_.try_emplace({status.st_dev, status.st_ino});
+  const auto [entry, is_first] = files_.try_emplace(read_file_key(descriptor));
   SavedFile& file = entry->second;
   if (!is_first && begin >= std::min(end, file.size)) return;
   call_files_.push_back(entry->first);
@@ -357,21 +355,21 @@ void UndoRecorder::save_bytes(int descriptor, int64_t begin, int64_t end, int64_
 }
 
 void UndoRecorder::save_entry(const std::string& path) {
-  const std::optional<struct stat> parent = find_status(get_parent(path));
-  if (!parent || is_exempt_path(path)) return;
+  if (!find_status(get_parent(path)) || is_exempt_path(path)) return;
   const std::optional<struct stat> status = find_status(path);
   if (status && S_ISDIR(status->st_mode))
     return append_record({.action = UndoAction::restore_directory,
                           .path = path,
                           .is_empty = is_empty_directory(path)});
   const auto [entry, is_first] =
-      entries_.insert({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))});
+      entries_.insert({read_file_key(get_parent(path)), path});
   if (is_first) call_entry_ = *entry;
   const bool is_saved = status && !is_new_file(path, *status);
   // A file of another program may reuse the inode.
   if (status && S_ISREG(status->st_mode) && status->st_nlink == 1) {
-    files_.erase({status->st_dev, status->st_ino});
-    writer_.remove_created_mark(get_inode_identity(read_status(path)));
+    const FileKey key = read_file_key(path);
+    files_.erase(key);
+    writer_.remove_created_mark(key.identity);
   }
   if (is_saved) return save_removed_file(path, *status);
   if (is_first) append_record({UndoAction::remove_path, path});
@@ -393,9 +391,10 @@ void UndoRecorder::save_removed_file(const std::string& path, const struct stat&
 
 bool UndoRecorder::is_new_file(const std::string& path, const struct stat& status) const {
   if (!S_ISREG(status.st_mode)) return false;
-  const auto file = files_.find({status.st_dev, status.st_ino});
+  const FileKey key = read_file_key(path);
+  const auto file = files_.find(key);
   if (file != files_.end() && file->second.is_new) return true;
-  return writer_.find_created_mark(get_inode_identity(read_status(path))) >= first_barrier_count_;
+  return writer_.find_created_mark(key.identity) >= first_barrier_count_;
 }
 
 void UndoRecorder::append_record(UndoRecord record) {

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/files/undo_metadata.h"
 #include "restart/files/undo_writer.h"
 #include "restart/log/call.h"
 
@@ -29,7 +30,9 @@ class UndoRecorder {
   }
 
  private:
-  using InodeKey = std::pair<dev_t, ino_t>;
+  // A directory, and a path in it. A rename changes the directory of a path, and on FUSE a new
+  // directory may have the key of a removed one.
+  using EntryKey = std::pair<FileKey, std::string>;
   struct SavedFile {
     // The bytes from this offset on need no record.
     int64_t size = 0;
@@ -73,11 +76,11 @@ class UndoRecorder {
   bool has_record_ = false;
   bool has_shared_record_ = false;
   std::optional<std::pair<std::string, bool>> first_record_;
-  std::map<InodeKey, SavedFile> files_;
+  std::map<FileKey, SavedFile> files_;
   // Their modification times have a record.
-  std::set<InodeKey> timed_files_;
-  // The names that have a record, with the inodes of their directories.
-  std::set<std::pair<InodeKey, std::string>> entries_;
+  std::set<FileKey> timed_files_;
+  // The names that have a record.
+  std::set<EntryKey> entries_;
   // All their bytes count as the job's.
   std::set<InodeIdentity> unchecked_files_;
   // These belong to the present call.
@@ -87,8 +90,8 @@ class UndoRecorder {
   std::optional<UndoIntent> intent_;
   std::vector<UndoRecordId> call_records_;
   // The keys that it has added or changed in `files_` or `timed_files_`, and in `entries_`.
-  std::vector<InodeKey> call_files_;
-  std::optional<std::pair<InodeKey, std::string>> call_entry_;
+  std::vector<FileKey> call_files_;
+  std::optional<EntryKey> call_entry_;
 };
 
 }  // namespace tidemark
