@@ -107,11 +107,12 @@ void ProcessResumer::start_trial(const RankImage& image) {
   const Rank rank = image.rank;
   trials_[rank] = nullptr;
   const auto files = std::make_shared<ReplayFiles>();
-  // A log or the rollback may move the files that the checkpoint has open.
+  // A log may move the files that the checkpoint has open.
   const ReplaySettings settings{
       .is_detached = true,
       .is_from_snapshot = true,
-      .checks_files = image.log.size_bytes == 0 && !preparation_->rollback->restores_paths()};
+      .checks_files = image.log.size_bytes == 0,
+ .restored_paths = preparation_->rollback->list_restored_paths()};
   const auto finish_trial = [this, rank](const ReplayOutcome& outcome) {
     trials_.erase(rank);
     if (outcome.error.empty()) return start_trials();

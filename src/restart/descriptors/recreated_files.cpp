@@ -1,8 +1,12 @@
 #include "restart/descriptors/recreated_files.h"
 
+#include <algorithm>
 #include <map>
+#include <span>
 #include <vector>
 
+#include "restart/descriptors/interface.h"
+#include "restart/paths/mount_table.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -10,11 +14,20 @@ namespace {
 
 // Never destroyed: exit handlers make system calls too.
 constinit const std::string* undo_directory = nullptr;
+constinit std::span<const std::string> restored_paths;
 
 }  // namespace
 
 void set_undo_directory(const std::string& directory) {
   delete std::exchange(undo_directory, new std::string(directory));
+}
+
+void set_restored_paths(const std::vector<std::string>& paths) { restored_paths = paths; }
+
+bool is_restored_path(const std::string& path) {
+  return std::ranges::any_of(restored_paths, [&](const std::string& restored_path) {
+    return is_within_directory(path, restored_path);
+  });
 }
 
 bool is_recreated_file(InodeIdentity expected, InodeIdentity present) {

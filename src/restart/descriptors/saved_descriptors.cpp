@@ -13,6 +13,7 @@
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/interface.h"
 #include "restart/descriptors/predecessors.h"
+#include "restart/descriptors/recreated_files.h"
 #include "restart/descriptors/renamed_nfs_files.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/descriptors/wrapper_descriptors.h"
@@ -321,7 +322,7 @@ void OpenDescriptors::restore_state(ReplayMode mode) {
 void OpenDescriptors::check_files() const {
   for (const SavedDescriptor& saved : *descriptors_) {
     if (saved.stream >= 0 || saved.is_unlinked || saved.contents || saved.is_unused ||
-        is_scratch_path(saved.location.path)) {
+        is_scratch_path(saved.location.path) || is_restored_path(saved.location.path)) {
       continue;
     }
     std::string failure;

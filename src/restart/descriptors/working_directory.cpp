@@ -4,6 +4,7 @@
 #include <climits>
 
 #include "restart/descriptors/file_location.h"
+#include "restart/descriptors/recreated_files.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/log/log_state.h"
 #include "restart/system/raw_system_call.h"
@@ -41,7 +42,7 @@ std::optional<std::string> WorkingDirectory::save_state() {
 void WorkingDirectory::restore_state(ReplayMode mode) {
   // A trial does not rebuild the scratch directory.
   if (mode == ReplayMode::detached ||
-      (mode == ReplayMode::trial && is_scratch_path(location_->path)))
+      (mode == ReplayMode::trial && (is_scratch_path(location_->path) || is_restored_path(location_->path))))
     return;
   enter_working_directory(*location_, !log_state.reader.changes_directory());
 }
