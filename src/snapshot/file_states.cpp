@@ -335,7 +335,7 @@ FileStates describe_files(const UndoDirectory& journal, uint64_t barrier_count,
   const auto [earlier_barrier_count, earlier] =
       read_earlier_states(journal, barrier_count, extension);
   std::optional<FileScope> recorded_scope;
-  if (journal.find_incomplete_mark(earlier_barrier_count).empty())
+  if (journal.find_unverified_mark(earlier_barrier_count).empty())
     recorded_scope = extension == kGenerationExtension ? FileScope::all : FileScope::host_local;
   StateReader reader({journal, barrier_count, earlier_barrier_count}, earlier, recorded_scope);
   return {read_boot_id(), reader.read_states(std::move(requests))};

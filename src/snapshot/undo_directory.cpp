@@ -224,10 +224,17 @@ std::vector<RecreatedFile> UndoDirectory::list_recreated_files() const {
   return files;
 }
 
-void UndoDirectory::mark_incomplete(uint64_t barrier_count, const std::string& reason) const {
-  fs::create_symlink(reason.substr(0, PATH_MAX / 4),
-                     generate_path(barrier_count, kIncompleteExtension));
+void UndoDirectory::add_mark(uint64_t barrier_count, std::string_view extension, const std::string& reason) const {
+  fs::create_symlink(reason.substr(0, PATH_MAX / 4), generate_path(barrier_count, extension));
   sync_directory(path_);
+}
+
+void UndoDirectory::mark_incomplete(uint64_t barrier_count, const std::string& reason) const {
+  add_mark(barrier_count, kIncompleteExtension, reason);
+}
+
+void UndoDirectory::mark_changed_file(uint64_t barrier_count, const std::string& reason) const {
+  add_mark(barrier_count, kChangedExtension, reason);
 }
 
 std::string UndoDirectory::find_incomplete_mark(uint64_t first_barrier_count) const {
@@ -237,6 +244,13 @@ std::string UndoDirectory::find_incomplete_mark(uint64_t first_barrier_count) co
   if (entries.empty()) return {};
   return fs::is_symlink(entries.front().path) ? fs::read_symlink(entries.front().path)
                                               : "an undo record could not be written";
+}
+
+std::string UndoDirectory::find_unverified_mark(uint64_t first_barrier_count) const {
+  std::string reason = find_incomplete_mark(first_barrier_count);
+  if (!reason.empty()) return reason;
+  const std::vector<Entry> entries = list_entries(kChangedExtension, first_barrier_count);
+  return entries.empty() ? "" : fs::read_symlink(entries.front().path);
 }
 
 }  // namespace tidemark

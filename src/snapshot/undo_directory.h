@@ -15,6 +15,7 @@ namespace tidemark {
 
 inline constexpr std::string_view kGenerationExtension = ".generation";
 inline constexpr std::string_view kStatesExtension = ".files";
+inline constexpr std::string_view kChangedExtension = ".changed";
 
 // The contents of kBootIdPath.
 std::string read_boot_id();
@@ -82,13 +83,17 @@ class UndoDirectory {
 
   // After this, every resume from `barrier_count` or an earlier one is unverified.
   void mark_incomplete(uint64_t barrier_count, const std::string& reason) const;
-  // Returns the reason of a mark that concerns a resume from `first_barrier_count`, or an empty
-  // string.
+  // After this, the job is unverified until the next rollback, which compares its files again.
+  void mark_changed_file(uint64_t barrier_count, const std::string& reason) const;
+  // These return the reason of a mark that concerns a resume from `first_barrier_count`, or an
+  // empty string. The second includes the marks of changed files.
   std::string find_incomplete_mark(uint64_t first_barrier_count) const;
+  std::string find_unverified_mark(uint64_t first_barrier_count) const;
 
  private:
   static Bytes read_encoding(const std::filesystem::path& path);
   std::filesystem::path generate_path(uint64_t barrier_count, std::string_view extension) const;
+  void add_mark(uint64_t barrier_count, std::string_view extension, const std::string& reason) const;
 
   std::filesystem::path snapshot_directory_;
   std::filesystem::path path_;

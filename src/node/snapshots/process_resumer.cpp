@@ -89,7 +89,7 @@ void ProcessResumer::prepare_on_local_disks() {
         reason = find_changed_file(
             journal, barrier_count, preparation.images,
             stage == ProcessStage::own_disk ? FileScope::host_local : FileScope::all);
-        if (!reason.empty()) journal.mark_incomplete(barrier_count, reason);
+        if (!reason.empty()) journal.mark_changed_file(barrier_count, reason);
       },
       [this] { finish_preparation({.unverified_reason = preparation_->unverified_reason}); });
 }

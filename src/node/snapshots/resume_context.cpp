@@ -130,7 +130,7 @@ void ProcessResumer::Context::check_files(const Preparation& preparation) const 
   if (!journal.find_incomplete_mark(barrier_count).empty()) return;
   const std::string reason =
       find_changed_file(journal, barrier_count, preparation.get_processes(), FileScope::all);
-  if (!reason.empty()) journal.mark_incomplete(barrier_count, reason);
+  if (!reason.empty()) journal.mark_changed_file(barrier_count, reason);
 }
 
 ImageSet ProcessResumer::Context::read_images(const ResumePoint::GenerationId& id) const {
@@ -182,7 +182,7 @@ void ProcessResumer::Context::roll_back_own_disk(Preparation& preparation) {
     }
   }
   preparation.unverified_reason =
-      get_journal(preparation).find_incomplete_mark(preparation.get_barrier_count());
+      get_journal(preparation).find_unverified_mark(preparation.get_barrier_count());
   if (get_journal(preparation).has_kept_marks())
     preparation.unverified_reason = kKeptDirectoryReason;
 }
@@ -200,7 +200,7 @@ void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
                      : "; the files are rolled back to it, and their later contents are in " +
                            rollback.describe_backup());
   }
-  preparation.unverified_reason = journal.find_incomplete_mark(barrier_count);
+  preparation.unverified_reason = journal.find_unverified_mark(barrier_count);
   if (std::error_code error;
       journal.has_kept_marks() &&
       !fs::equivalent(directory, options.snapshots.get_journal_directory(), error)) {
