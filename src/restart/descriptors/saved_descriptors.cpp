@@ -93,21 +93,6 @@ std::optional<std::string> save_contents(SavedDescriptor& saved, int reader) {
   return std::nullopt;
 }
 
-// For a file whose opening name was removed. It looks beside that name, and at the paths that the
-// program has created.
-std::optional<std::string> find_other_name(const SavedDescriptor& saved) {
-  const std::string directory = saved.location.path.substr(0, saved.location.path.rfind('/') + 1);
-  std::vector<std::string> paths = get_written_paths();
-  for_each_entry(directory.c_str(), [&](const char* name) { paths.push_back(directory + name); });
-  const FileIdentity identity = read_identity(saved.descriptor);
-  const auto path = std::ranges::find_if(paths, [&](const std::string& name) {
-    struct stat status {};
-    return call_kernel(SYS_lstat, name.c_str(), &status) == 0 && get_identity(status) == identity &&
-           !is_unlinked_nfs_path(name);
-  });
-  return path != paths.end() ? std::optional(*path) : std::nullopt;
-}
-
 // Returns why the regular file cannot be saved.
 std::optional<std::string> OpenDescriptors::save_file(SavedDescriptor& saved,
                                                       const struct stat& status,
@@ -116,7 +101,7 @@ std::optional<std::string> OpenDescriptors::save_file(SavedDescriptor& saved,
   const bool is_renamed_by_nfs = is_unlinked_nfs_path(path);
   const bool is_unlinked = status.st_nlink <= (is_renamed_by_nfs ? 1 : 0);
   if (!is_unlinked && (is_renamed_by_nfs || path.ends_with(kDeletedSuffix))) {
-    const std::optional<std::string> other_name = find_other_name(saved);
+    const std::optional<std::string> other_name = find_other_name(saved.descriptor, path);
     if (!other_name) {
       return fmt::format("descriptor {} ({}) refers to a file with another, unknown name",
                          saved.descriptor, path);

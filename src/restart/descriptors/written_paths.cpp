@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <climits>
 #include <set>
 
@@ -10,6 +11,7 @@
 #include "restart/log/path_lock.h"
 #include "restart/paths/path_arguments.h"
 #include "restart/system/library_heap.h"
+#include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
@@ -65,6 +67,19 @@ std::vector<std::string> get_written_paths() {
   access_paths(
       [&](const std::set<std::string>& paths) { result.assign(paths.begin(), paths.end()); });
   return result;
+}
+
+std::optional<std::string> find_other_name(int descriptor, const std::string& removed_path) {
+  const std::string directory = removed_path.substr(0, removed_path.rfind('/') + 1);
+  std::vector<std::string> paths = get_written_paths();
+  for_each_entry(directory.c_str(), [&](const char* name) { paths.push_back(directory + name); });
+  const FileIdentity identity = get_identity(get_descriptor_status(descriptor).status);
+  const auto path = std::ranges::find_if(paths, [&](const std::string& name) {
+    struct stat status {};
+    return call_kernel(SYS_lstat, name.c_str(), &status) == 0 && get_identity(status) == identity &&
+           !is_unlinked_nfs_path(name);
+  });
+  return path != paths.end() ? std::optional(*path) : std::nullopt;
 }
 
 }  // namespace tidemark

@@ -9,6 +9,7 @@
 
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/written_paths.h"
 #include "restart/files/kept_directories.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
@@ -284,7 +285,9 @@ std::string UndoRecorder::find_path(int descriptor) {
     return {};
   }
   const std::optional<struct stat> path_status = find_status(path);
-  if (path_status && get_identity(*path_status) == get_identity(status)) return path;
+  if (path_status && get_identity(*path_status) == get_identity(status) && !is_unlinked_nfs_path(path)) return path;
+  if (const std::optional<std::string> name = find_other_name(descriptor, path))
+    return read_descriptor_path(Handle(*name, O_PATH).get());
   failure_ = FixedMessage("the program changed {}, which has another name", path);
   return {};
 }
