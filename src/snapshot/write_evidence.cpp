@@ -176,8 +176,13 @@ bool FileProver::locate_append(const Change& append, bool accepts_prefix) {
     std::copy(end_offsets_.lower_bound(std::max(append.offset, gap.begin - append.size + 1)),
               end_offsets_.upper_bound(gap.begin), std::back_inserter(offsets));
     for (const int64_t offset : offsets) {
-      if (accepts_prefix ? has_prefix(append, offset) : has_checksum(append, offset)) {
-        proved_.add_range({offset, offset + append.size});
+      // The append may never have run, so only its whole prefix proves the bytes after that.
+      const FileRange prefix{offset, offset + std::ssize(append.prefix)};
+      const int64_t end =
+          accepts_prefix && proved_.overlaps_range(prefix) ? prefix.end : offset + append.size;
+      if (end > gap.begin &&
+          (accepts_prefix ? has_prefix(append, offset) : has_checksum(append, offset))) {
+        proved_.add_range({offset, end});
         end_offsets_.insert(offset + append.size);
         return true;
       }

@@ -29,7 +29,7 @@ class WriteEvidenceTest : public testing::Test {
                         .offset = offset,
                         .size = std::ssize(text),
                         .checksum = compute_checksum(text.data(), text.size(), 0),
-                        .prefix = text});
+                        .prefix = text.substr(0, kMaxIntentPrefixSize)});
     if (!result_offset) return;
     add_intent(writer, {.kind = IntentKind::result,
                         .offset = *result_offset,
@@ -113,6 +113,14 @@ TEST_F(WriteEvidenceTest, AppendWithoutResultMayBePartlyOverwritten) {
   EXPECT_EQ(find_foreign_bytes("cc11cd2f"), "");
   EXPECT_EQ(find_foreign_bytes("cc11cd2fXX"), "XX");
   EXPECT_EQ(find_foreign_bytes("cc11XX2X"), "XXX");
+}
+
+TEST_F(WriteEvidenceTest, AppendThatNeverRanProvesNothingAfterAnotherWrite) {
+  const std::string line(kMaxIntentPrefixSize, 'a');
+  add_write(0, IntentKind::append, 0, line, 0);
+  add_write(1, IntentKind::append, 0, std::string(2 * kMaxIntentPrefixSize, 'b'), std::nullopt);
+  EXPECT_EQ(find_foreign_bytes(line + "XX"), "XX");
+  EXPECT_EQ(find_foreign_bytes(line + "bb"), "");
 }
 
 TEST_F(WriteEvidenceTest, FailedWriteAndIncompleteIntentProveNothing) {
