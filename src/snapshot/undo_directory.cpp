@@ -83,6 +83,15 @@ Bytes UndoDirectory::read_encoding(const fs::path& path) {
   return encoding;
 }
 
+UndoRecord UndoDirectory::read_record(const Entry& entry) {
+  auto record = read_value<UndoRecord>(entry.path);
+  if (record.zero_count != 0) {
+    record.bytes = Bytes::create(std::exchange(record.zero_count, 0),
+                                 [](auto target) { std::ranges::fill(target, std::byte{0}); });
+  }
+  return record;
+}
+
 fs::path UndoDirectory::generate_path(uint64_t barrier_count, std::string_view extension) const {
   return path_ / fmt::format("{}-{}{}", barrier_count,
                              generate_file_name(barrier_count, SnapshotFileKind::temporary).id,

@@ -46,7 +46,7 @@ class UndoDirectory {
     if (!value) throw DamagedSnapshot(path.string() + " cannot be decoded");
     return std::move(*value);
   }
-  static UndoRecord read_record(const Entry& entry) { return read_value<UndoRecord>(entry.path); }
+  static UndoRecord read_record(const Entry& entry);
   // Durably adds a file for read_value(), and returns its name.
   std::string add_entry(uint64_t barrier_count, std::string_view extension,
                         const Bytes& encoding) const;
