@@ -108,11 +108,10 @@ void ProcessResumer::start_trial(const RankImage& image) {
   trials_[rank] = nullptr;
   const auto files = std::make_shared<ReplayFiles>();
   // A log may move the files that the checkpoint has open.
-  const ReplaySettings settings{
-      .is_detached = true,
-      .is_from_snapshot = true,
-      .checks_files = image.log.size_bytes == 0,
- .restored_paths = preparation_->rollback->list_restored_paths()};
+  const ReplaySettings settings{.is_detached = true,
+                                .is_from_snapshot = true,
+                                .checks_files = image.log.size_bytes == 0,
+                                .restored_paths = preparation_->rollback->list_restored_paths()};
   const auto finish_trial = [this, rank](const ReplayOutcome& outcome) {
     trials_.erase(rank);
     if (outcome.error.empty()) return start_trials();
@@ -149,13 +148,16 @@ void ProcessResumer::advance_time(ReplayWatchdog::Duration tick) {
   }
 }
 
-void ProcessResumer::lock_journal(Rank rank, std::function<void()> on_locked) {
+void ProcessResumer::lock_journal(Rank rank,
+                                  std::function<void(bool may_have_snapshot)> on_locked) {
   starts_[rank] = std::make_shared<bool>();
   disk_thread_.post_task_with_continuation(
       [context = context_, has_images = has_images(), on_locked = std::move(on_locked),
        token = std::weak_ptr(starts_[rank])]() -> DiskThread::Continuation {
+        bool may_have_snapshot = true;
         try {
           context->lock_shared(has_images);
+          may_have_snapshot = context->may_have_snapshot();
         } catch (const SupersededJob&) {
           return {};
         } catch (const std::exception& error) {
@@ -163,7 +165,7 @@ void ProcessResumer::lock_journal(Rank rank, std::function<void()> on_locked) {
           spdlog::warn("locking the undo journal: {}", error.what());
         }
         return [=] {
-          if (!token.expired()) on_locked();
+          if (!token.expired()) on_locked(may_have_snapshot);
         };
       });
 }

@@ -31,8 +31,9 @@ class ProcessResumer {
   void advance_time(ReplayWatchdog::Duration tick);
 
   // Keeps another job from rolling back the files, and then calls `on_locked`, unless
-  // cancel_start() precedes that or another job has superseded this one.
-  void lock_journal(Rank rank, std::function<void()> on_locked);
+  // cancel_start() precedes that or another job has superseded this one. Its argument is false if
+  // no snapshot of an earlier epoch exists, or can still be published.
+  void lock_journal(Rank rank, std::function<void(bool may_have_snapshot)> on_locked);
   bool has_images() const { return resume_point_.get_id().has_images != 0; }
   // Follows the initialization of a rank that can use a snapshot's memory alone. `own_journal` is
   // that of this job.

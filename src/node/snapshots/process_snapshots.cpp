@@ -55,6 +55,7 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
 }
 
 void ProcessSnapshots::begin_snapshot(uint64_t barrier_count) {
+  has_begun_snapshot_ = true;
   ++components_.node_state.snapshot_generation;
   components_.node_state.cut_barrier_count = barrier_count;
   exporter_.begin_snapshot(barrier_count, components_.snapshots.get_journal());
@@ -105,7 +106,12 @@ void ProcessSnapshots::prepare_restart(Rank rank, std::function<void()> on_ready
       !components_.workers.get_process_ids().empty()) {
     return on_ready();
   }
-  resumer_.lock_journal(rank, std::move(on_ready));
+  resumer_.lock_journal(rank, [this, on_ready = std::move(on_ready)](bool may_have_snapshot) {
+    // This withdraws the assumption of handle_configuration(), unless a worker has seen that.
+    if (!may_have_snapshot && !has_begun_snapshot_ && components_.workers.get_process_ids().empty())
+      components_.node_state.snapshot_generation = 0;
+    on_ready();
+  });
 }
 
 }  // namespace tidemark

@@ -49,6 +49,7 @@ class ProcessSnapshots {
   ImageExporter exporter_;
   ProcessResumer resumer_;
   bool has_configuration_ = false;
+  bool has_begun_snapshot_ = false;
   // The continuations of the fetches of images have weak references to these.
   std::map<Rank, std::shared_ptr<bool>> fetches_;
 };

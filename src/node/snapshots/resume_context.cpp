@@ -7,9 +7,11 @@
 
 #include "common/files.h"
 #include "node/snapshots/image_exporter.h"
+#include "node/workers/worker_environment.h"
 #include "snapshot/directory.h"
 #include "snapshot/local_journal.h"
 #include "snapshot/staging_directory.h"
+#include "snapshot/used_files.h"
 
 namespace tidemark {
 namespace {
@@ -215,6 +217,17 @@ void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
 void ProcessResumer::Context::lock_shared(bool has_images) const {
   if (has_images) ownership->lock_journal(directory);
   ownership->lock_journal(options.snapshots.get_journal_directory());
+}
+
+// A snapshot of an earlier epoch has written its images before any rank starts in this one.
+bool ProcessResumer::Context::may_have_snapshot() const {
+  const fs::path path = options.snapshots.directory;
+  if (!options.snapshots.resume_directory.empty() ||
+      (has_other_hosts(options) && is_host_local_path(path))) {
+    return true;
+  }
+  revalidate_directory(path);
+  return !list_files(path).empty();
 }
 
 void ProcessResumer::Context::leave_journal(const ResumePoint::GenerationId& id,

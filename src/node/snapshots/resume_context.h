@@ -43,6 +43,7 @@ struct ProcessResumer::Context {
   std::string find_local_change(const ResumePoint::GenerationId& id) const;
   ImageSet read_images(const ResumePoint::GenerationId& id) const;
   void lock_shared(bool has_images) const;
+  bool may_have_snapshot() const;
   // Precedes the start of a worker whose changes the resumed directory's journal will not have.
   void leave_journal(const ResumePoint::GenerationId& id, const UndoDirectory& own_journal);
   UndoDirectory get_journal(const Preparation& preparation) const {
