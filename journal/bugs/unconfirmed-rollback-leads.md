@@ -1,11 +1,8 @@
 # Leads about the rollback that no script shows yet
 
-The tester of stop and resume, a model, found these by reading, except the last.
+The tester of stop and resume, a model, found the first by reading.
 
-- `has_prefix` skips proved bytes. An append that never ran could then claim foreign bytes that follow another rank's write.
-- `is_new_file` is keyed by inode. A foreign input that reuses an inode, and that the job then removes, may not be saved.
-- If a user deletes a scratch directory that the job has changed, only an unverified resume remains.
-- A large sparse file that the job removes is copied densely into the snapshot directory.
+- If a user deletes a scratch directory that the job has changed, only an unverified resume remains. The plan cannot tell that from a directory that was moved with the job's later changes.
 - Without a launcher, a resumed rank hung with "its first checkpoint is not complete" at an incomplete output line, on 98936ca6 and on 993b4b5b. The same trigger passed 8 stops on 5ae1c2e9. The fix is not identified.
 
 `tests/resume/random_campaign.py` has run 44 seeds from 0a896ca5 on, none on NFS, at load averages of 150 to 220. Of those, 20 were exact, 14 unverified after an outside change, and 10 exceeded

@@ -23,7 +23,7 @@ An undo record said what a path had been, but nothing said who had made it what 
 - **The rollback's own intents outlast it**, one barrier earlier. A later rollback to the previous generation discards the copies that this one has made.
 - **Node-local journals without a common order roll back one after another.** In parallel, each plan was outdated by the other disks' changes, and the check of that ended the job.
 - **A missing or replaced file stays unverified** and is not refused, because nothing else can be damaged. A refusal names the mark by which the user accepts an unverified job.
-- **The trial restore still skips its file checks** if the rollback restores a path. It would need the plan's paths in the restored process.
+- **The trial restore omits the files at or below the paths that the rollback restores.** It [first omitted all](../bugs/trial-restore-skips-files.md).
 
 ## No hard links
 

@@ -115,7 +115,8 @@ fs::path PlannedTree::find_unexpected_file(
     const auto [parent, prefix] = std::move(directories.back());
     directories.pop_back();
     // Only a directory or an unexpected name needs a lookup.
-    if (!parent->present_path.empty() && parent->present_path.native().size() < kMaxListedPathSize) {
+    if (!parent->present_path.empty() &&
+        parent->present_path.native().size() < kMaxListedPathSize) {
       revalidate_directory(parent->present_path);
       for (const fs::directory_entry& entry : fs::directory_iterator(
                parent->present_path, fs::directory_options::skip_permission_denied)) {

@@ -48,7 +48,8 @@ class PlannedTree {
   std::filesystem::path find_known_name(InodeIdentity identity) const;
   bool is_empty(const PlannedFile& directory) const;
   // Returns the present path of a file below `directory` for whose relative path, which begins with
-  // a slash, `is_expected` is false, or an empty path. It omits the files that the rollback creates.
+  // a slash, `is_expected` is false, or an empty path. It omits the files that the rollback
+  // creates.
   std::filesystem::path find_unexpected_file(
       PlannedFile& directory, const std::function<bool(const std::string&)>& is_expected);
   // `identity` and those of the files of which an earlier rollback has made it a copy.

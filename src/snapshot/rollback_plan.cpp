@@ -29,7 +29,8 @@ bool replaces_path(UndoAction action) {
 
 bool is_identity_stable(const UndoRecord& record) { return record.parent.inode != 0; }
 
-// Python's bytecode has no records, nor have the names that NFS and FUSE give to unlinked open files.
+// Python's bytecode has no records, nor have the names that NFS and FUSE give to unlinked open
+// files.
 bool is_unrecorded_name(const fs::path& path) {
   const std::string name = path.filename();
   return name == "__pycache__" || path.parent_path().filename() == "__pycache__" ||

@@ -233,7 +233,8 @@ std::vector<RecreatedFile> UndoDirectory::list_recreated_files() const {
   return files;
 }
 
-void UndoDirectory::add_mark(uint64_t barrier_count, std::string_view extension, const std::string& reason) const {
+void UndoDirectory::add_mark(uint64_t barrier_count, std::string_view extension,
+                             const std::string& reason) const {
   fs::create_symlink(reason.substr(0, PATH_MAX / 4), generate_path(barrier_count, extension));
   sync_directory(path_);
 }

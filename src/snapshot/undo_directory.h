@@ -93,7 +93,8 @@ class UndoDirectory {
  private:
   static Bytes read_encoding(const std::filesystem::path& path);
   std::filesystem::path generate_path(uint64_t barrier_count, std::string_view extension) const;
-  void add_mark(uint64_t barrier_count, std::string_view extension, const std::string& reason) const;
+  void add_mark(uint64_t barrier_count, std::string_view extension,
+                const std::string& reason) const;
 
   std::filesystem::path snapshot_directory_;
   std::filesystem::path path_;

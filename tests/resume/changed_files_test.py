@@ -49,6 +49,22 @@ class ChangedFilesTest(ResumeTestCase):
         self.expect_detected_edit("frame-3/value")
 
     @run_in_sandbox
+    def test_missing_output_is_exact_once_it_is_back(self):
+        self.select_program("archive_directory")
+        self.stop_new_job()
+        path = SHARED_DIRECTORY / "work/archive-3/summary/table"
+        path.rename(SHARED_DIRECTORY / "table")
+        self.set_holds(7)
+        attempt = self.resume_job(2)
+        attempt.wait_for_hold(7)
+        attempt.kill_hosts()
+        self.assertRegex(attempt.read_log(), "unverified: .*summary/table .* is missing")
+        (SHARED_DIRECTORY / "table").rename(path)
+        self.set_holds()
+        self.expect_exit(self.resume_job(2), 0)
+        self.expect_exact_files()
+
+    @run_in_sandbox
     def test_extended_output_after_crash(self):
         self.crash_job(2, 4)
         self.expect_detected_edit("shared.log")

@@ -82,3 +82,16 @@ class ForeignFilesTest(ResumeTestCase):
         self.set_holds()
         self.expect_exit(attempt, 0)
         self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_renamed_older_directory_does_not_move_foreign_files(self):
+        self.select_program("archive_directory")
+        self.crash_job(4)
+        for name, reported_name in (("plot", "plot"), ("gauges/plot", "gauges/plot"),
+                                    ("summary/plot", "summary")):
+            plot_path = WORK_DIRECTORY / "archive-5" / name
+            plot_path.write_text("the user's plot\n")
+            self.expect_refusal(f"another program has created .*archive-5/{reported_name}")
+            plot_path.unlink()
+        self.expect_exit(self.resume_job(2), 0)
+        self.expect_exact_files()

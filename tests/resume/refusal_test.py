@@ -65,6 +65,17 @@ class RefusalTest(ResumeTestCase):
         self.assertEqual((SHARED_DIRECTORY / "held/4").stat().st_size, held_size)
 
     @run_in_sandbox
+    def test_trial_restore_omits_only_the_restored_paths(self):
+        self.select_program("rotate_beside_open_files")
+        self.crash_job(4)
+        path = SHARED_DIRECTORY / "work/history"
+        path.rename(SHARED_DIRECTORY / "history")
+        self.expect_refusal("rank 0 cannot continue, so no file was changed.*work/history")
+        (SHARED_DIRECTORY / "history").rename(path)
+        self.expect_exit(self.resume_job(2), 0)
+        self.expect_exact_files()
+
+    @run_in_sandbox
     def test_running_job_prevents_rollback(self):
         self.set_holds(4)
         attempt = self.start_job(2)

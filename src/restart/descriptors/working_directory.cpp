@@ -42,7 +42,8 @@ std::optional<std::string> WorkingDirectory::save_state() {
 void WorkingDirectory::restore_state(ReplayMode mode) {
   // A trial does not rebuild the scratch directory.
   if (mode == ReplayMode::detached ||
-      (mode == ReplayMode::trial && (is_scratch_path(location_->path) || is_restored_path(location_->path))))
+      (mode == ReplayMode::trial &&
+       (is_scratch_path(location_->path) || is_restored_path(location_->path))))
     return;
   enter_working_directory(*location_, !log_state.reader.changes_directory());
 }

@@ -285,7 +285,9 @@ std::string UndoRecorder::find_path(int descriptor) {
     return {};
   }
   const std::optional<struct stat> path_status = find_status(path);
-  if (path_status && get_identity(*path_status) == get_identity(status) && !is_unlinked_nfs_path(path)) return path;
+  if (path_status && get_identity(*path_status) == get_identity(status) &&
+      !is_unlinked_nfs_path(path))
+    return path;
   if (const std::optional<std::string> name = find_other_name(descriptor, path))
     return read_descriptor_path(Handle(*name, O_PATH).get());
   failure_ = FixedMessage("the program changed {}, which has another name", path);
@@ -364,8 +366,7 @@ void UndoRecorder::save_entry(const std::string& path) {
     return append_record({.action = UndoAction::restore_directory,
                           .path = path,
                           .is_empty = is_empty_directory(path)});
-  const auto [entry, is_first] =
-      entries_.insert({read_file_key(get_parent(path)), path});
+  const auto [entry, is_first] = entries_.insert({read_file_key(get_parent(path)), path});
   if (is_first) call_entry_ = *entry;
   const bool is_saved = status && !is_new_file(path, *status);
   // A file of another program may reuse the inode.

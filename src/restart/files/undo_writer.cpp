@@ -119,7 +119,8 @@ long UndoWriter::append_record(UndoPosition position, UndoRecord record) {
   uint64_t barrier_count = position.barrier_count;
   if (position.is_in_barrier && has_records(barrier_count + 1)) ++barrier_count;
   if (std::exchange(barrier_count_, barrier_count) != barrier_count) next_number_ = 0;
-  if (std::ranges::all_of(record.bytes.get_view(), [](std::byte byte) { return byte == std::byte{0}; }))
+  if (std::ranges::all_of(record.bytes.get_view(),
+                          [](std::byte byte) { return byte == std::byte{0}; }))
     record.zero_count = std::ssize(std::exchange(record.bytes, {}));
   const Bytes encoding = encode_value(record);
   uint64_t checksum = compute_record_checksum(encoding);

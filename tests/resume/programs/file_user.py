@@ -1,7 +1,9 @@
 """Rank 0 uses its files in one way, which the argument names. See solver.c for the holds."""
 
 import fcntl
+import hashlib
 import os
+import shutil
 import sys
 from pathlib import Path
 
@@ -119,6 +121,74 @@ def pass_tile(step):
     if rank == 0 and step % 2 == 0:
         append_text("output", Path("tile").read_text().upper())
         os.unlink("tile")
+
+
+def archive_directory(step):
+    """Each name in an archive is the job's, also those from after the rename."""
+    if step == 1:
+        os.makedirs("current/gauges")
+    append_text("current/gauges/table", f"step {step}\n")
+    append_text("current/marker", "open\n")
+    os.unlink("current/marker")
+    os.rename("current", "paused")
+    os.rename("paused", "current")
+    append_text("current/marker", "closed\n")
+    os.rename("current", f"archive-{step}")
+    os.makedirs("current/gauges")
+    os.mkdir(f"archive-{step}/summary")
+    append_text(f"archive-{step}/summary/table", f"step {step}\n")
+
+
+def reuse_directory_inode(step):
+    """The file system gives the second directory the inode of the first."""
+    if step >= LATE_STEP:
+        for name in ("/var/tmp/staging", f"/var/tmp/frame-{step}"):
+            os.mkdir(name)
+            append_text(f"{name}/value", f"step {step}\n")
+            if name.endswith("staging"):
+                shutil.rmtree(name)
+
+
+def consume_input(step):
+    """Another program removes `result` after LATE_STEP, and creates `input`."""
+    if step == LATE_STEP:
+        append_text("/var/tmp/result", "result\n")
+    if step == LATE_STEP + 2:
+        append_text("output", Path("/var/tmp/input").read_text())
+        os.unlink("/var/tmp/input")
+
+
+def write_through_removed_name(step, descriptors=[]):
+    """It opens `table` under another name."""
+    if step == 1:
+        append_text("table", "header\n")
+    if step == LATE_STEP:
+        os.link("table", "table.open")
+        descriptors.append(os.open("table.open", os.O_WRONLY))
+        os.unlink("table.open")
+    if step >= LATE_STEP:
+        append_text("output", Path("table").read_text())
+        os.pwrite(descriptors[0], b"%d" % step, step - LATE_STEP)
+
+
+def rotate_beside_open_files(step, descriptors=[]):
+    """The rollback restores `restart`, and renames `case` with its open file."""
+    if step == 1:
+        os.mkdir("case")
+        descriptors.extend(os.open(name, os.O_WRONLY | os.O_CREAT)
+                           for name in ("history", "case/history"))
+    if step == LATE_STEP:
+        os.rename("case", "finished")
+    for descriptor in descriptors:
+        os.write(descriptor, b"step %d\n" % step)
+    append_text("restart.new", f"step {step}\n")
+    os.replace("restart.new", "restart")
+
+
+def remove_older_file(step):
+    if step == LATE_STEP:
+        append_text("output", hashlib.sha256(Path("older").read_bytes()).hexdigest())
+        os.unlink("older")
 
 
 def use_local_file(step):
