@@ -214,6 +214,36 @@ struct NetcdfLibrary {
   }
 };
 
+// zlib, bzip2 and xz have this signature, and their streams begin with the address of the input.
+template <const char* kName, size_t kCopyIndex>
+struct Compressor {
+  static inline Import<int(const std::byte** stream, int action)> compressor{kName};
+
+  static int compress_input(const std::byte** stream, int action) {
+    if (stream == nullptr) return compressor.function(stream, action);
+    const std::byte* const input = *stream;
+    const int status = compressor.function(stream, action);
+    if (*stream > input) report_bytes(input, *stream - input);
+    return status;
+  }
+
+  static bool redirect_object(const LoadedObject& object, WrapperMap& wrappers) {
+    if (!bind_definitions(object, compressor)) return false;
+    replace_import(object, compressor, compress_input, wrappers);
+    return true;
+  }
+};
+
+constexpr char kZlibFunction[] = "deflate";
+constexpr char kBzip2Function[] = "BZ2_bzCompress";
+constexpr char kXzFunction[] = "lzma_code";
+template <size_t kCopyIndex>
+using ZlibLibrary = Compressor<kZlibFunction, kCopyIndex>;
+template <size_t kCopyIndex>
+using Bzip2Library = Compressor<kBzip2Function, kCopyIndex>;
+template <size_t kCopyIndex>
+using XzLibrary = Compressor<kXzFunction, kCopyIndex>;
+
 // Each copy of a library takes the next instance of `Library`, whose wrappers call that copy.
 template <template <size_t> class Library, size_t... kIndices>
 void redirect_library(const LoadedObject& object, WrapperMap& wrappers,
@@ -247,6 +277,9 @@ void redirect_number_writers() {
     redirect_library<FortranRuntime>(object, wrappers, kIndices);
     redirect_library<Hdf5Library>(object, wrappers, kIndices);
     redirect_library<NetcdfLibrary>(object, wrappers, kIndices);
+    redirect_library<ZlibLibrary>(object, wrappers, kIndices);
+    redirect_library<Bzip2Library>(object, wrappers, kIndices);
+    redirect_library<XzLibrary>(object, wrappers, kIndices);
   }
   if (wrappers.empty()) return;
   for (const LoadedObject& object : objects) object.rebind_references(wrappers);

@@ -39,9 +39,9 @@ inline void report_output_file() {
   if (const ValueObserver* observer = value_observer) observer->observe_output_file();
 }
 
-// Makes the output functions of libgfortran, HDF5 and NetCDF call report_numbers(), in the
-// libraries that have been loaded since the last call. One thread at a time calls it. Throws
-// std::system_error.
+// Makes the output functions of libgfortran, HDF5 and NetCDF call report_numbers(), and the
+// compressors of zlib, bzip2 and xz report_bytes(), in the libraries that have been loaded since
+// the last call. One thread at a time calls it. Throws std::system_error.
 void redirect_number_writers();
 
 }  // namespace tidemark

@@ -55,7 +55,7 @@ TEST_P(UndeclaredOutput, EndsTheJob) {
 INSTANTIATE_TEST_SUITE_P(TiledArrays, UndeclaredOutput,
                          testing::Values("small", "fwrite", "swapped", "single", "region", "sum",
                                          "broadcast", "hdf5", "hdf5_selection", "netcdf4",
-                                         "netcdf3"),
+                                         "netcdf3", "zlib", "bzip2", "xz"),
                          [](const auto& info) { return info.param; });
 
 #ifdef __x86_64__

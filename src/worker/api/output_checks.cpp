@@ -41,7 +41,7 @@ void check_bytes(std::span<const std::byte> bytes, size_t item_size) {
     if (match->location && !is_poison_location(*match->location)) continue;
     const bool is_number = !match->is_swapped && match->offset % sizeof(double) == 0;
     if (!match->location || (is_number && may_have_numbers) || ++match_count == 2)
-      exit_with_output_error("an output function or a broadcast", match->location);
+      exit_with_output_error("an output function, a compressor or a broadcast", match->location);
   }
 }
 

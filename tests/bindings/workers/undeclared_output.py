@@ -3,6 +3,7 @@
 Only the form in the first argument, if any, gets a cell of rank 1 instead.
 """
 
+import importlib
 import os
 import sys
 
@@ -43,6 +44,15 @@ def write_netcdf(gauge, file_format):
         file.createVariable("depth", gauge.dtype, "time", zlib=True)[:] = embed_value(gauge, 5000)
 
 
+def write_compressed(gauge, module_name):
+    module = importlib.import_module(module_name)
+    numbers = embed_value(gauge, 5000).repeat(2).tobytes()
+    with module.open("output.compressed", "wb") as file:
+        file.write(numbers)
+    with module.open("output.compressed") as file:
+        assert file.read() == numbers
+
+
 def write_region(gauge):
     region = tidemark.map_array("series", 1, gauge.dtype)
     region[:] = gauge
@@ -63,6 +73,9 @@ FORMS = {
     "hdf5_selection": lambda double, single: write_hdf5(double, np.s_[1::2]),
     "netcdf4": lambda double, single: write_netcdf(single, "NETCDF4"),
     "netcdf3": lambda double, single: write_netcdf(single, "NETCDF3_CLASSIC"),
+    "zlib": lambda double, single: write_compressed(double, "gzip"),
+    "bzip2": lambda double, single: write_compressed(single, "bz2"),
+    "xz": lambda double, single: write_compressed(double, "lzma"),
 }
 
 with tidemark.Worker() as worker:
