@@ -13,4 +13,15 @@ a Jacobi iteration with two barriers, whose repeated writes are harmless, and a 
 **Why it stays open.** `advance; update; barrier` is correct and `update; barrier; advance` is not, but inside the loop both make the same calls, and the first barrier of the second looks like one after an initialization.
 Failing only at the resume would cost a correct program its snapshot. `TDM_RESTARTABLE` has the full checks, because its programs have agreed to them.
 
+**Second attempt, on paper.** It used the values instead of the calls, and failed only at a resume.
+
+| Rule | Correct program that it refuses |
+|---|---|
+| The first barrier after a resume must change no byte unless the position has changed | A Jacobi step that resumes at its beginning, and any setup that clears a shared array |
+| The same, only if that barrier has the snapshot's position and return address | One that calls all barriers through one function, as every Python program does |
+| The same, only if each step has one barrier and the position's last change follows the last one | A double-buffered step that also stores its own duration |
+
+No exact rule exists. Let the finding's counter count the executions of a step, including repeated ones: the same executable is then correct, and 601 is its right result. The manual's rule, that repeating
+the writes must be harmless, depends on what the program means by them.
+
 **Test.** The finding, which is expected to fail. `resumable_two_barrier_step_is_refused` has the correct loops that the attempt refused.
