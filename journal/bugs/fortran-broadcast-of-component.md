@@ -6,7 +6,7 @@ Finding: `fortran_broadcast_of_component_is_wrong`, from the tester of the clien
 
 **Cause.** gfortran 12's `TRANSFER` ignores the stride of a component, and the module had no broadcast without `TRANSFER`.
 
-**Fix.** `tdm_broadcast_bytes` also takes real and integer arrays, and the manual uses that. The program's own `TRANSFER` stays wrong; `fortran_section_is_miscompiled` now has that form.
+**Fix.** `tdm_broadcast_bytes` also takes real and integer arrays, and the manual uses that. The plugin [later repaired](gfortran-miscompiles-sections.md) the program's own `TRANSFER`.
 
 **Cost.** None.
 

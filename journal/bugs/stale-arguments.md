@@ -12,6 +12,10 @@ A copy of shared memory that is live at a synchronization ends the job.
 
 The first version of the macros collided with Autoconf's definition of `restrict` under `-Werror` (`restrict_macro_breaks_clang_build`, from the tester of this fix, a model).
 
-**Remaining.** `fortran_inline_copy_is_stale` without the plugin, `fortran_section_is_miscompiled`, other compilers, and files that are compiled without the options.
+**Remaining.** `fortran_inline_copy_is_stale` without the plugin, other compilers, and files that are compiled without the options.
+
+**Why the inline copies stay open.** Without the plugin, only a call that has the original's address could tell a copy of shared memory from one of a private array. With gfortran 12, such a call's object file imports only `malloc` and `free`
+under `-O0`, `-Os`, `-fno-inline-arg-packing`, `-fno-frontend-optimize`, `-frepack-arrays` and `-fcoarray=single`. `-fcheck=all` adds a warning without any address.
+Ending the job for every announced copy would refuse correct programs that pass a section of a private array to a procedure with a barrier.
 
 **Tests.** The findings, `CompilerSupport.*`, and `check_fortran_arguments_are_current` of the tarball.

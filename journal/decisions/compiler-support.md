@@ -18,7 +18,7 @@ Sections are copied by `_gfortran_internal_pack`, by inline loops, or by flang's
 
 | Remedy | Result | Cost |
 |---|---|---|
-| A gfortran plugin that clears the mark and registers each copy | 299 right, 54 errors with their line, and [7 miscompiled](../../tests/findings/fortran_section_is_miscompiled/FINDING.md) | Within 4% in three alternating runs. A call with a copy of 4 elements took 28 to 42 ns, against 27 to 32 |
+| A gfortran plugin that clears the mark and registers each copy | 299 right, 54 errors with their line, and [7 miscompiled](../bugs/gfortran-miscompiles-sections.md) | Within 4% in three alternating runs. A call with a copy of 4 elements took 28 to 42 ns, against 27 to 32 |
 | gfortran options that stop alias queries, and a wrapper of the pack function | All whole arrays right; 18 of 54 copies found. It is no proof, since other passes query aliases too | Up to 11% in three runs at -O3; an earlier series had 62% on the kernel with branches |
 | flang's internal options, and wrappers of its copy functions | 306 right, 54 errors | Within 2% |
 | Defining `restrict` as empty under Clang | Right | 20% on one kernel with Clang 14, none with 22 |

@@ -95,6 +95,30 @@ TEST_F(CompilerSupport, RequestedWarningsAboutCopiesRemain) {
             "silent\nwarned\nsilent\n");
 }
 
+// A compiler without these bugs would give the sum 34 in place of each error.
+TEST_F(CompilerSupport, MiscompiledSectionsAreRefused) {
+  const std::string output = run_with_installation(R"sh(
+    flags=$(pkg-config --cflags --libs tidemark-fortran)
+    for option in -O0 "-O2 -fchecking"; do
+      gfortran $option -fopenmp "$tests/bindings/compilers/associate_names.f90" $flags
+      ./a.out correct
+      for form in section subsection thread; do
+        ./a.out $form 2>&1 | grep -c -e '^34' -e 'error: .* noncontiguous associate name'
+      done
+    done
+    gfortran -c "$tests/bindings/compilers/component_pointer.f90" $flags 2>&1 |
+      grep -c 'would pass the first component')sh");
+  EXPECT_THAT(output, testing::MatchesRegex("(26 26 14 34 34 34[[:space:]]*1\n1\n1\n){2}1\n"));
+}
+
+TEST_F(CompilerSupport, TransferOfAComponentIsRight) {
+  EXPECT_EQ(run_with_installation(R"sh(
+    gfortran -O2 -flto "$tests/bindings/compilers/transfers.f90" \
+      $(pkg-config --cflags --libs tidemark-fortran)
+    ./a.out && echo passed)sh"),
+            "passed\n");
+}
+
 // kernel.c does not include tidemark.h.
 TEST_F(CompilerSupport, ClangIgnoresRestrictInEveryFile) {
   EXPECT_EQ(run_with_installation(R"sh(

@@ -1,34 +1,11 @@
-// A gfortran plugin with two passes. One makes procedures reload their arguments after calls. The
-// other reports temporary copies of arguments to tidemark/argument_copies.h.
-// clang-format off
-// GCC's headers depend on this order.
-#include <gcc-plugin.h>
-#include <plugin-version.h>
-#include <tree.h>
-#include <context.h>
-#include <function.h>
-#include <basic-block.h>
-#include <tree-pass.h>
-#include <gimple.h>
-#include <gimple-iterator.h>
-#include <gimplify.h>
-#include <tree-eh.h>
-#include <stringpool.h>
-#include <ssa.h>
-#include <fold-const.h>
-#include <diagnostic-core.h>
-#include <langhooks.h>
-#include <opts.h>
-#include <toplev.h>
-// clang-format on
+// A gfortran plugin with three passes. They make procedures reload their arguments after calls,
+// report temporary copies of arguments to tidemark/argument_copies.h, and refuse the sections that
+// gfortran passes wrongly.
+#include "gfortran_plugin.h"
 
 int plugin_is_GPL_compatible;
 
 namespace {
-
-pass_data describe_pass(const char* name) {
-  return {GIMPLE_PASS, name, OPTGROUP_NONE, TV_NONE, 0, 0, 0, 0, 0};
-}
 
 // GCC assumes that no call changes the memory of an intent(in) argument, but a barrier does.
 struct ArgumentMemoryPass : gimple_opt_pass {
@@ -42,21 +19,9 @@ struct ArgumentMemoryPass : gimple_opt_pass {
   }
 };
 
-bool has_name_prefix(tree declaration, const char* prefix) {
-  return declaration != NULL_TREE && DECL_P(declaration) && DECL_NAME(declaration) != NULL_TREE &&
-         strncmp(IDENTIFIER_POINTER(DECL_NAME(declaration)), prefix, strlen(prefix)) == 0;
-}
-
-bool is_call_of(gimple* statement, const char* name_prefix) {
-  return is_gimple_call(statement) && has_name_prefix(gimple_call_fndecl(statement), name_prefix);
-}
-
 // Only the program's own procedures can synchronize, and only those with side effects.
 bool may_synchronize(gimple* statement) {
-  return is_gimple_call(statement) && !gimple_call_internal_p(statement) &&
-         !gimple_call_builtin_p(statement) && !is_call_of(statement, "__builtin_") &&
-         !is_call_of(statement, "_gfortran_") &&
-         (gimple_call_flags(statement) & (ECF_CONST | ECF_PURE)) == 0;
+  return is_program_call(statement) && (gimple_call_flags(statement) & (ECF_CONST | ECF_PURE)) == 0;
 }
 
 // The statements after it move to a new function, with local variables of its own.
@@ -82,12 +47,6 @@ bool are_copy_warnings_requested() {
   return is_requested;
 }
 
-// Returns the pointer through which `reference` accesses memory, or NULL_TREE.
-tree get_base_pointer(tree reference) {
-  tree base = get_base_address(reference);
-  return base != NULL_TREE && TREE_CODE(base) == MEM_REF ? TREE_OPERAND(base, 0) : NULL_TREE;
-}
-
 template <class... Arguments>
 gcall* build_library_call(const char* name, tree result, Arguments... arguments) {
   tree type = build_function_type_list(result == NULL_TREE ? void_type_node : TREE_TYPE(result),
@@ -96,8 +55,6 @@ gcall* build_library_call(const char* name, tree result, Arguments... arguments)
   gimple_call_set_lhs(call, result);
   return call;
 }
-
-tree build_text(const char* text) { return build_string_literal(strlen(text) + 1, text); }
 
 // Instruments one procedure in statement order, before its control flow graph exists. gfortran
 // copies an argument in one of two ways:
@@ -331,8 +288,10 @@ int plugin_init(plugin_name_args* plugin, plugin_gcc_version* version) {
   // That optimization would copy every noncontiguous argument, without a warning.
   flag_repack_arrays = 0;
   register_pass_info passes[] = {{new ArgumentMemoryPass, "ssa", 1, PASS_POS_INSERT_AFTER},
-                                 {new ArgumentCopyPass, "cfg", 1, PASS_POS_INSERT_BEFORE}};
+                                 {new ArgumentCopyPass, "cfg", 1, PASS_POS_INSERT_BEFORE},
+                                 {create_section_check_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE}};
   for (register_pass_info& pass : passes)
     register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
+  register_callback(plugin->base_name, PLUGIN_START_UNIT, repair_transfer, nullptr);
   return 0;
 }

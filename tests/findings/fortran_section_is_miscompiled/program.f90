@@ -23,9 +23,13 @@ program sum_sections
     call print_pointer_sum(heights(2, :))
     call print_explicit_sum(transfer(heights(2:3, 2:3), [0d0]))
     call print_explicit_sum(heights(2:3, 2:3))
-  else
-    call print_pointer_sum(cells(:2)%depth)
+  else if (mode == 'transfer') then
     call print_explicit_sum(transfer(cells%depth, [0d0]))
+  else if (mode == 'pointer') then
+#ifdef HAS_POINTER_FORM
+    call print_pointer_sum(cells(:2)%depth)
+#endif
+  else
     associate (interior => heights(2:3, 2:3))
       call print_explicit_sum(interior)
     end associate

@@ -1,0 +1,179 @@
+// gfortran passes two forms of section wrongly, with any memory. This pass turns those into errors.
+#include "gfortran_plugin.h"
+
+namespace {
+
+// Returns the "real(kind=8)" of a descriptor with the name "array02_real(kind=8)", or null.
+const char* find_element_type_name(tree type) {
+  tree name = TREE_CODE(type) == RECORD_TYPE ? TYPE_IDENTIFIER(type) : NULL_TREE;
+  if (name == NULL_TREE || !has_name_prefix(TYPE_FIELDS(type), "data")) return nullptr;
+  const char* const text = IDENTIFIER_POINTER(name);
+  const char* const separator = strchr(text, '_');
+  return strncmp(text, "array", 5) == 0 && separator != nullptr ? separator + 1 : nullptr;
+}
+
+tree build_member(tree record, const char* name) {
+  tree field = TYPE_FIELDS(TREE_TYPE(record));
+  while (!has_name_prefix(field, name)) field = DECL_CHAIN(field);
+  return build3(COMPONENT_REF, TREE_TYPE(field), unshare_expr(record), field, NULL_TREE);
+}
+
+// Whether the array of `descriptor` has elements, and their strides leave gaps between them.
+tree build_gap_test(tree descriptor) {
+  const auto combine = [](tree_code code, tree first, tree second) {
+    return fold_build2(code, boolean_type_node, first, second);
+  };
+  const auto read_index = [](tree record, const char* name) {
+    return fold_convert(ssizetype, build_member(record, name));
+  };
+  tree dimensions = build_member(descriptor, "dim");
+  tree has_elements = combine(NE_EXPR, build_member(descriptor, "data"), null_pointer_node);
+  tree rank = read_index(build_member(descriptor, "dtype"), "rank");
+  tree has_gap = boolean_false_node;
+  tree size = ssize_int(1);
+  const int last_index = tree_to_shwi(TYPE_MAX_VALUE(TYPE_DOMAIN(TREE_TYPE(dimensions))));
+  for (int index = 0; index <= last_index; ++index) {
+    tree dimension = build4(ARRAY_REF, TREE_TYPE(TREE_TYPE(dimensions)), dimensions,
+                            ssize_int(index), NULL_TREE, NULL_TREE);
+    tree extent = size_binop(
+        PLUS_EXPR, ssize_int(1),
+        size_binop(MINUS_EXPR, read_index(dimension, "ubound"), read_index(dimension, "lbound")));
+    has_elements = combine(TRUTH_AND_EXPR, has_elements, combine(GT_EXPR, extent, ssize_int(0)));
+    // A codimension has no stride.
+    tree has_stride = combine(TRUTH_AND_EXPR, combine(GT_EXPR, rank, ssize_int(index)),
+                              combine(GT_EXPR, extent, ssize_int(1)));
+    has_gap = combine(TRUTH_OR_EXPR, has_gap,
+                      combine(TRUTH_AND_EXPR, has_stride,
+                              combine(NE_EXPR, read_index(dimension, "stride"), size)));
+    size = size_binop(MULT_EXPR, size, extent);
+  }
+  return unshare_expr(combine(TRUTH_AND_EXPR, has_elements, has_gap));
+}
+
+// For `cells%depth`, a pointer argument gets the descriptor of `cells`.
+void check_element_type(gimple* call, tree argument, tree dummy_type) {
+  if (TREE_CODE(argument) != ADDR_EXPR || !has_name_prefix(TREE_OPERAND(argument, 0), "parm."))
+    return;
+  const char* const actual_name = find_element_type_name(TREE_TYPE(TREE_OPERAND(argument, 0)));
+  const char* const dummy_name = find_element_type_name(dummy_type);
+  if (actual_name == nullptr || dummy_name == nullptr || strstr(actual_name, "(kind=") != nullptr ||
+      strcmp(actual_name, "unknown") == 0 || strstr(dummy_name, "(kind=") == nullptr) {
+    return;
+  }
+  error_at(gimple_location(call),
+           "gfortran would pass the first component of type %qs to this pointer argument; "
+           "associate a pointer with the component, and pass that",
+           actual_name);
+}
+
+gcall* build_gap_error(location_t location) {
+  const expanded_location position = expand_location(location);
+  char* const line = xasprintf("At line %d of file %s", position.line, position.file);
+  tree line_text = build_text(line);
+  free(line);
+  tree function = build_fn_decl(
+      "_gfortran_runtime_error_at",
+      build_varargs_function_type_list(void_type_node, ptr_type_node, ptr_type_node, NULL_TREE));
+  // It does not return.
+  TREE_THIS_VOLATILE(function) = 1;
+  return gimple_build_call(function, 2, line_text,
+                           build_text("gfortran passes a noncontiguous associate name without its "
+                                      "strides; pass the selector itself"));
+}
+
+// Older releases pass an associate name to an explicit-shape argument without packing it.
+void insert_gap_check(gimple_stmt_iterator& call, tree descriptor) {
+  const location_t location = gimple_location(gsi_stmt(call));
+  gimple_seq statements = nullptr;
+  tree has_gap = force_gimple_operand(build_gap_test(descriptor), &statements, true, NULL_TREE);
+  tree error_label = create_artificial_label(location);
+  tree call_label = create_artificial_label(location);
+  gimple_seq_add_stmt(&statements, gimple_build_cond(NE_EXPR, has_gap, boolean_false_node,
+                                                     error_label, call_label));
+  gimple_seq_add_stmt(&statements, gimple_build_label(error_label));
+  gimple_seq_add_stmt(&statements, build_gap_error(location));
+  gimple_seq_add_stmt(&statements, gimple_build_label(call_label));
+  gsi_insert_seq_before(&call, statements, GSI_SAME_STMT);
+}
+
+// Returns the variable if `reference` is the data member of a descriptor, or NULL_TREE.
+tree find_descriptor(tree reference) {
+  if (TREE_CODE(reference) != COMPONENT_REF || !has_name_prefix(TREE_OPERAND(reference, 1), "data"))
+    return NULL_TREE;
+  tree variable = TREE_OPERAND(reference, 0);
+  return VAR_P(variable) && find_element_type_name(TREE_TYPE(variable)) != nullptr ? variable
+                                                                                   : NULL_TREE;
+}
+
+// This includes the arrays of a BLOCK construct, which are packed unless they are contiguous.
+bool is_associate_name(tree descriptor) {
+  return !DECL_ARTIFICIAL(descriptor) && !is_global_var(descriptor) &&
+         !chain_member(descriptor, BLOCK_VARS(DECL_INITIAL(current_function_decl)));
+}
+
+// Checks one procedure in statement order.
+class SectionChecker {
+ public:
+  void check_body() {
+    gimple_seq body = gimple_body(current_function_decl);
+    for (auto iterator = gsi_start(body); !gsi_end_p(iterator); gsi_next(&iterator)) {
+      // A branch may have replaced the data by a packed copy.
+      if (gimple_code(gsi_stmt(iterator)) == GIMPLE_LABEL) descriptors_.empty();
+      if (is_gimple_assign(gsi_stmt(iterator))) visit_assignment(gsi_stmt(iterator));
+      if (is_program_call(gsi_stmt(iterator))) visit_call(iterator);
+    }
+    gimple_set_body(current_function_decl, body);
+  }
+
+ private:
+  void visit_assignment(gimple* statement) {
+    tree target = gimple_assign_lhs(statement);
+    tree value = gimple_assign_rhs1(statement);
+    tree descriptor = find_descriptor(value);
+    if (descriptor != NULL_TREE &&
+        (is_associate_name(descriptor) || associate_sections_.contains(descriptor))) {
+      descriptors_.put(target, descriptor);
+      element_pointers_.add(target);
+      return;
+    }
+    if (TREE_CODE(value) == ADDR_EXPR) value = get_base_pointer(TREE_OPERAND(value, 0));
+    if (value == NULL_TREE || !element_pointers_.contains(value)) return;
+    element_pointers_.add(target);
+    descriptor = find_descriptor(target);
+    if (has_name_prefix(descriptor, "parm.")) associate_sections_.add(descriptor);
+  }
+
+  void visit_call(gimple_stmt_iterator& iterator) {
+    gimple* const call = gsi_stmt(iterator);
+    tree parameter = TYPE_ARG_TYPES(gimple_call_fntype(call));
+    for (unsigned index = 0; index < gimple_call_num_args(call) && parameter != NULL_TREE;
+         ++index, parameter = TREE_CHAIN(parameter)) {
+      if (!POINTER_TYPE_P(TREE_VALUE(parameter))) continue;
+      tree argument = gimple_call_arg(call, index);
+      tree dummy_type = TREE_TYPE(TREE_VALUE(parameter));
+      check_element_type(call, argument, dummy_type);
+      const tree* const descriptor = descriptors_.get(argument);
+      if (descriptor != nullptr && TREE_CODE(dummy_type) == ARRAY_TYPE)
+        insert_gap_check(iterator, *descriptor);
+    }
+  }
+
+  // From a loaded data member to the descriptor of its associate name, or of a section of one.
+  hash_map<tree, tree> descriptors_;
+  // They point into an associate name.
+  hash_set<tree> element_pointers_;
+  hash_set<tree> associate_sections_;
+};
+
+struct SectionCheckPass : gimple_opt_pass {
+  SectionCheckPass() : gimple_opt_pass(describe_pass("tidemark_sections"), g) {}
+
+  unsigned execute(function* /*procedure*/) override {
+    SectionChecker().check_body();
+    return 0;
+  }
+};
+
+}  // namespace
+
+opt_pass* create_section_check_pass() { return new SectionCheckPass; }

@@ -1,0 +1,22 @@
+# gfortran passed three forms of section wrongly
+
+Finding: `fortran_section_is_miscompiled`, from the author of the matrix of argument forms, a model.
+
+**Symptoms.** A procedure read other elements than those of its argument, with any memory and status 0.
+
+**Cause.** Bugs of gfortran's front end. The finding had assumed that its output is then that of a correct program. The dumps showed that this holds for only one form.
+
+| Form | What the front end emits | Fix in the plugin |
+|---|---|---|
+| An associate name, or a section of one, for an explicit shape | The descriptor's data, without packing | A test of the strides before the call, and an error with the line |
+| `cells%depth` for a pointer | A descriptor of the derived type, for an argument of an intrinsic one | A compile error. The component is no longer known |
+| `cells%depth` for `TRANSFER` | The code of `TRANSFER(cells)` | The plugin wraps the front end's check of that intrinsic, and puts the argument in parentheses |
+
+The last needs seven functions that the compiler exports without a header, but no layout of their types. It is omitted from release 16 on. The checks and the repair were run with releases 10, 12, 14 and 16.
+`_gfortran_is_contiguous0` was not used for the first, because it also compares the strides of dimensions with one element.
+
+**Cost.** A few comparisons per call with an associate name. The pointer form no longer compiles for a first component either, whose address was right.
+
+**Remaining.** A module without the plugin, and the pointer form for a component of a derived type or a part of a complex number.
+
+**Tests.** The finding, `CompilerSupport.MiscompiledSectionsAreRefused` and `CompilerSupport.TransferOfAComponentIsRight`.
