@@ -110,6 +110,20 @@ What stays a precondition:
 | A subprocess or wrapper of a rank that never moved reads what a moved rank has written | `stat` has no event, and inotify does not name the reader. Only `ptrace` of every healthy job would see it |
 | A directory exists on the new host, and did not on the old one | Requiring the opposite needs the old host's complete state. `mkdir -p` on each host must stay exact |
 
+## Outputs that stay behind
+
+The four classes concern only the paths that a rank uses on its new host. A closed output on the failed host was lost with status 0.
+
+| Option | Outcome |
+|---|---|
+| Store local outputs in checkpoints, and write them on the new host | Not built. Outputs have no bound, each checkpoint would carry all of them, and one could replace another rank's file of the same name |
+| Report every rank that `find_host_dependency` keeps from moving | Not built. A read, a removed file or `system("mkdir -p")` would be unverified |
+| Exempt common directories, whose manual said that outputs stay behind | Rejected. A cluster without a shared file system has all of its outputs there, so this is the likeliest loss |
+| Drop a path that is absent at a checkpoint | Rejected. After `system("gzip FILE")` the loss would be silent again. Only the setup's paths are dropped that way, because its removals are not all observed |
+| **A table of the paths that the rank has written and not removed** | Chosen |
+
+A rank that replaces one restart file in a common directory in each step must stay exact, so such a path counts only at the exit.
+
 ## An interrupted call
 
 A successor infers from the file whether its last append, creation or removal has happened. The rank's own threads and

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <string>
 #include <vector>
 
 #include "common/file_systems.h"
@@ -48,6 +49,8 @@ struct DescriptorState {
   const FixedMessage* open_failure = nullptr;
   // For such a placeholder: the file was open for writing.
   bool is_missing_output = false;
+  // For such a placeholder: the path of a file on an earlier host's own disk.
+  const std::string* earlier_host_path = nullptr;
   // A restore has opened this host's copy of a file on the failed host's own disk.
   bool is_host_copy = false;
   // Likewise for a directory.

@@ -406,8 +406,9 @@ void reopen_file(const FileLocation& location, const char* program_path, int fla
   const bool is_null_device = is_reduced && location.path == "/dev/null";
   open_placeholder(descriptor, (is_null_device ? O_RDWR : O_PATH) | (flags & O_CLOEXEC));
   DescriptorState& state = get_descriptor_state(descriptor);
-  // Never destroyed: duplicates of the descriptor share it.
+  // Never destroyed: duplicates of the descriptor share them.
   state.open_failure = new FixedMessage("{}", failure);
+  if (is_on_other_host(location)) state.earlier_host_path = new std::string(location.path);
   state.is_missing_output = is_needed && is_writable(flags);
   has_missing_output |= state.is_missing_output;
 }

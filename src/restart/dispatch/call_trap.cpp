@@ -225,6 +225,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
   } else if (call.treatment == Treatment::emulated) {
     registers[REG_RAX] = emulate_call(call, user_context);
   } else if (is_application_code()) {
+    if (is_recorded_thread) log_state.is_call_replayed = false;
     registers[REG_RAX] = run_application_call(call);
     check_subprocess_paths();
     if (registers[REG_RAX] >= 0) {

@@ -281,6 +281,7 @@ long replay_call(const Call& call) {
   write_run.add_record(record, /*is_repetition=*/true);
   count_stream_bytes(call, record.stream, record.result);
   log_state.reader.consume_record();
+  log_state.is_call_replayed = true;
   repeat_scratch_times();
   return record.result;
 }

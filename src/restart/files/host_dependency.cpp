@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include <cstdio>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -14,6 +15,7 @@
 #include "restart/descriptors/scratch_root.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
+#include "restart/files/local_outputs.h"
 #include "restart/files/used_paths.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/process/program_filters.h"
@@ -42,19 +44,46 @@ bool has_written_bytes() {
   return has_written;
 }
 
-bool is_host_local_entry(const PathEntry& entry) {
+// Devices and pipes store nothing, and a checkpoint has the scratch directory.
+bool is_stored_entry(const PathEntry& entry) {
   const mode_t mode = entry.status.st_mode;
-  // Devices and pipes store nothing.
-  if (mode != 0 && !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) return false;
-  return !is_scratch_path(entry.path) && is_host_local_file_system(read_file_system_type(entry));
+  return (mode == 0 || S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode)) &&
+         !is_scratch_path(entry.path);
+}
+
+bool is_host_local_entry(const PathEntry& entry) {
+  return is_stored_entry(entry) && is_host_local_file_system(read_file_system_type(entry));
+}
+
+// What a call does to the table of local_outputs.h.
+enum class OutputChange : uint8_t { none, addition, removal };
+
+// `is_first` tells the source of a rename or link from its target.
+OutputChange get_output_change(const Call& call, PathAccess access, bool is_first) {
+  // Fortran also opens its inputs for an update, so only a write makes such a file an output.
+  if (access != PathAccess::replace && access != PathAccess::change) return OutputChange::none;
+  if (call.effect == Effect::remove_path) {
+    const bool is_exchange =
+        call.number == SYS_renameat2 && (call.arguments[4] & RENAME_EXCHANGE) != 0;
+    return is_first && !is_exchange ? OutputChange::removal : OutputChange::addition;
+  }
+  const bool is_output = call.effect == Effect::open || call.effect == Effect::create_path ||
+                         call.number == SYS_truncate;
+  return is_output ? OutputChange::addition : OutputChange::none;
 }
 
 // See record_local_change() for `is_irregular` and the result.
 bool track_change(int directory, const char* path, PathAccess access, bool follows_link,
-                  bool is_irregular = false) {
+                  OutputChange output_change, bool is_irregular = false) {
   PathWalk walk(get_real_thread_id(), directory, path, follows_link);
   while (const PathEntry* const entry = walk.find_next_entry()) {
-    if (!entry->is_target || !is_host_local_entry(*entry)) continue;
+    if (!entry->is_target || !is_stored_entry(*entry)) continue;
+    const long type = read_file_system_type(*entry);
+    if (is_shared_file_system(type)) continue;
+    if (output_change == OutputChange::removal) remove_local_outputs(entry->path);
+    if (output_change == OutputChange::addition)
+      add_local_output(entry->path, {is_host_local_file_system(type), is_call_omitted()});
+    if (!is_host_local_file_system(type)) continue;
     dependency.set_reason(FixedMessage("it may have changed {} on this host's disk",
                                        *path != '\0' ? path : entry->path));
     if (access == PathAccess::create_unnamed) continue;
@@ -80,6 +109,7 @@ class SetupFiles {
       const std::unique_lock lock(mutex_, std::try_to_lock);
       if (!lock || is_inside_library_heap()) {
         record_local_change(*entry, PathAccess::change);
+        add_local_output(entry->path, {});
         return;
       }
       if (statuses_ == nullptr) statuses_ = new std::map<std::string, struct stat>;
@@ -97,7 +127,8 @@ class SetupFiles {
       call_kernel(SYS_stat, path.c_str(), &status);
       if (status.st_size != first_status.st_size ||
           get_change_time_ns(status) != get_change_time_ns(first_status)) {
-        track_change(AT_FDCWD, path.c_str(), PathAccess::change, /*follows_link=*/true);
+        track_change(AT_FDCWD, path.c_str(), PathAccess::change, /*follows_link=*/true,
+                     OutputChange::addition);
       }
     }
   }
@@ -117,13 +148,14 @@ void track_setup_path(int directory, const char* path, SetupPathUse use) {
   }
   if (use != SetupPathUse::new_directory) add_used_path(directory, path, FileUse::output);
   if (use == SetupPathUse::file) {
-    track_change(directory, path, PathAccess::update, /*follows_link=*/true);
+    track_change(directory, path, PathAccess::update, /*follows_link=*/true, OutputChange::none);
     return setup_files.add_file(directory, path);
   }
   track_change(
       directory, path,
       use == SetupPathUse::new_directory ? PathAccess::create_directory : PathAccess::change,
-      /*follows_link=*/use == SetupPathUse::attributes);
+      /*follows_link=*/use == SetupPathUse::attributes,
+      use == SetupPathUse::directory_entry ? OutputChange::addition : OutputChange::none);
 }
 
 // A rank that has read a path in no class is likely to read it again after a move.
@@ -146,9 +178,10 @@ void track_write(int descriptor) {
   if (!is_application_descriptor(descriptor)) return;
   DescriptorState& state = get_descriptor_state(descriptor);
   // A checkpoint has the contents of a redirected standard stream.
-  if (descriptor >= 3 && state.is_host_local && !std::exchange(state.has_tracked_write, true)) {
-    track_change(descriptor, "", PathAccess::change, /*follows_link=*/false);
-  }
+  if (descriptor < 3 || std::exchange(state.has_tracked_write, true)) return;
+  if (state.earlier_host_path != nullptr && is_call_omitted())
+    return add_local_output(*state.earlier_host_path, {.is_on_earlier_host = true});
+  track_change(descriptor, "", PathAccess::change, /*follows_link=*/false, OutputChange::addition);
 }
 
 }  // namespace
@@ -174,9 +207,11 @@ void track_host_dependency(const Call& call) {
   if (log_state.is_detached) return;
   // The child may be older than the call filter.
   if (call.number == SYS_wait4 || call.number == SYS_waitid) return add_subprocess_dependency();
-  if (call.effect == Effect::write || call.effect == Effect::resize) {
-    return track_write(call.get_descriptor());
-  }
+  // Only the initial thread's calls reset the other fields.
+  if (call.effect == Effect::close && is_application_descriptor(call.get_descriptor()))
+    get_descriptor_state(call.get_descriptor()).has_tracked_write = false;
+  if (const int descriptor = find_written_descriptor(call.number, call.arguments); descriptor >= 0)
+    return track_write(descriptor);
   if (call.number == SYS_mmap && (call.arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED &&
       (call_kernel(SYS_fcntl, call.arguments[4], F_GETFL) & O_ACCMODE) == O_RDWR) {
     return track_write(static_cast<int>(call.arguments[4]));
@@ -194,8 +229,9 @@ void track_host_dependency(const Call& call) {
     }
     const char* const path =
         argument.address == 0 ? "" : reinterpret_cast<const char*>(argument.address);
+    const bool is_first = &argument == arguments.get_paths().data();
     is_irregular = track_change(argument.directory, path, argument.access, argument.follows_link,
-                                is_irregular);
+                                get_output_change(call, argument.access, is_first), is_irregular);
   }
 }
 
@@ -210,6 +246,7 @@ void add_subprocess_dependency() {
 }
 
 void add_initial_dependency() {
+  remove_absent_local_outputs();
   const std::optional<FixedMessage> violation = check_working_directory();
   if (!violation) return;
   directory_warning.set_reason(*violation);

@@ -1,5 +1,5 @@
-// Collects the result of find_host_dependency(), which only prevents moves. Any thread may call
-// these, also in a signal handler.
+// Collects the result of find_host_dependency(), which only prevents moves, and the table of
+// local_outputs.h. Any thread may call these, also in a signal handler.
 #pragma once
 
 #include "restart/log/call.h"

@@ -11,6 +11,7 @@
 #include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/long_paths.h"
 #include "restart/files/interface.h"
+#include "restart/files/local_outputs.h"
 #include "restart/files/path_changes.h"
 #include "restart/files/scratch_directory.h"
 #include "restart/log/strict_mode.h"
@@ -87,6 +88,8 @@ class HostPaths final : public ProcessResource {
 
  private:
   HostIdentity first_identity_;
+  // In an image, it is that of the checkpoint's host.
+  HostIdentity present_identity_;
   // Never destroyed: exit handlers make system calls too.
   PathClassifier* classifier_ = nullptr;
   // A classifier without a recorder.
@@ -105,7 +108,7 @@ constinit ChangedPaths changed_paths;
 constinit SetupPaths setup_paths;
 
 void HostPaths::record_first_host(FirstHost first_host) {
-  first_identity_ = read_host_identity();
+  first_identity_ = present_identity_ = read_host_identity();
   const bool has_common_directories = !first_host.common_directories.empty();
   predictor_ = new PathClassifier(first_host, changed_paths);
   classifier_ = new PathClassifier(std::move(first_host), changed_paths, &recorder_);
@@ -118,6 +121,8 @@ void HostPaths::restore_state(ReplayMode mode) {
   has_reported_ = false;
   tracer_.reset_state();
   if (is_on_other_host_) changed_paths.mark_changes_missing();
+  const HostIdentity checkpoint_identity = std::exchange(present_identity_, read_host_identity());
+  if (is_on_other_host_ && present_identity_ != checkpoint_identity) mark_outputs_on_earlier_host();
   for (PathClassifier* const classifier : {classifier_, predictor_})
     classifier->set_scratch_directory(scratch_root != nullptr ? *scratch_root : "");
 }
@@ -222,6 +227,10 @@ bool is_installed_library(std::string_view path) {
   return is_system_data(path) && host_paths.get_classifier().is_installed_file(path);
 }
 
+bool is_common_path(std::string_view path) {
+  return host_paths.get_classifier().is_common_path(path);
+}
+
 void record_displaced_gap() {
   host_paths.record_displaced_start();
   setup_paths.record_gap();
@@ -280,8 +289,13 @@ void check_host_mapping(const std::string& path) {
   host_paths.report_violation("it", host_paths.check_path(AT_FDCWD, path, PathAccess::read));
 }
 
+bool is_call_omitted() {
+  return host_paths.is_on_other_host() &&
+         (is_replaying() || (is_recorded_thread && log_state.is_call_replayed));
+}
+
 bool record_local_change(const PathEntry& entry, PathAccess access, bool is_irregular) {
-  const bool is_omitted = host_paths.is_on_other_host() && is_replaying();
+  const bool is_omitted = is_call_omitted();
   if (host_paths.requires_check() && !is_omitted &&
       host_paths.get_classifier().is_watched_entry(entry, access)) {
     host_paths.get_recorder().record_write(entry, access);

@@ -21,6 +21,8 @@ void record_first_host(const std::vector<std::string>& common_directories);
 // Returns why the working directory is in no class.
 std::optional<FixedMessage> check_working_directory();
 
+// See PathClassifier::is_common_path().
+bool is_common_path(std::string_view path);
 // Returns what check_host_path() would report for `argument` on another host. It records nothing.
 std::optional<FixedMessage> predict_violation(const PathArgument& argument);
 
@@ -29,6 +31,8 @@ void check_host_path(const Call& call);
 void check_host_paths(long number, const SystemCallArguments& arguments);
 // For a restored mapping of the file at `path`.
 void check_host_mapping(const std::string& path);
+// Follows a successful call. Returns whether it may have had its effect only on an earlier host.
+bool is_call_omitted();
 // Follows a successful change of the host-local `entry`, live or replayed. Returns whether that
 // may be, or may have been, a directory or a symbolic link. `is_irregular` says that it is one.
 bool record_local_change(const PathEntry& entry, PathAccess access, bool is_irregular = false);

@@ -28,6 +28,10 @@ std::optional<std::string> find_host_dependency();
 // Returns how the first working directory makes a restart on another host unverified, as in "uses
 // /work, which ...". There is then a host dependency too.
 std::optional<std::string> find_directory_warning();
+// Marks the result as unverified if the rank has left an output on an earlier host; see
+// local_outputs.h. One in a common directory counts only if `is_exiting`, because the rank may
+// replace it until then. Precedes each commit and a successful exit. Thread-safe.
+void check_local_outputs(bool is_exiting);
 // The writable shared mappings that save_call_state() has found no other process to have.
 std::span<const AddressRange> get_exclusive_mappings();
 // Whether `path` is a library, or data of the C library, in the installation. Allocates nothing.

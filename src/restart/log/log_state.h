@@ -72,6 +72,8 @@ struct LogState {
   bool has_started = false;
   bool is_restored = false;
   bool is_detached = false;
+  // The initial thread's present call has had its result from the log, maybe from the last record.
+  bool is_call_replayed = false;
   // The threads between announce_fork() and finish_fork().
   std::atomic<int> forking_thread_count = 0;
   RecordWriter writer;

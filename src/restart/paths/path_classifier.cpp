@@ -138,6 +138,11 @@ long read_file_system_type(const PathEntry& entry) {
   return file_system.f_type;
 }
 
+bool is_transient_path(std::string_view path) {
+  return is_runtime_registration(path) ||
+         (is_within_any(path, kKernelDirectories) && !is_within_any(path, kMemoryDirectories));
+}
+
 PathClassifier::PathClassifier(FirstHost first_host, const ChangedPaths& changed_paths,
                                const CommonPathRecorder* recorder)
     : first_host_(std::move(first_host)), changed_paths_(changed_paths), recorder_(recorder) {
@@ -186,9 +191,13 @@ void PathClassifier::record_common_write(int process_id, int descriptor) const {
 
 bool PathClassifier::is_watched_entry(const PathEntry& entry, PathAccess access) const {
   return recorder_ != nullptr && recorder_->has_table() && access != PathAccess::create_unnamed &&
-         is_within_any(entry.path, first_host_.common_directories) &&
+         is_common_path(entry.path) &&
          !is_within_directory(entry.path, first_host_.scratch_directory) &&
          is_host_local_file_system(read_file_system_type(entry));
+}
+
+bool PathClassifier::is_common_path(std::string_view path) const {
+  return is_within_any(path, first_host_.common_directories);
 }
 
 bool PathClassifier::is_installed_file(std::string_view path) const {
@@ -205,9 +214,8 @@ const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess acces
       return nullptr;
     }
   }
-  if (is_within_directory(path, first_host_.scratch_directory) || is_runtime_registration(path) ||
-      (path == first_host_.scratch_link && !first_host_.scratch_directory.empty()) ||
-      (is_within_any(path, kKernelDirectories) && !is_within_any(path, kMemoryDirectories))) {
+  if (is_within_directory(path, first_host_.scratch_directory) || is_transient_path(path) ||
+      (path == first_host_.scratch_link && !first_host_.scratch_directory.empty())) {
     return nullptr;
   }
   const MountTable::Mount& mount = first_host_.mounts.find_mount(path);

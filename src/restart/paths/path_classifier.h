@@ -31,6 +31,8 @@ struct FirstHost {
 
 // The statfs::f_type of the entry, or of its deepest existing ancestor.
 long read_file_system_type(const PathEntry& entry);
+// Whether `path` belongs to the kernel or to a runtime library, and stores no data of the program.
+bool is_transient_path(std::string_view path);
 
 // Its methods neither allocate nor use thread-local storage. They are thread-safe.
 class PathClassifier {
@@ -52,6 +54,8 @@ class PathClassifier {
   void record_common_write(int process_id, int descriptor) const;
   // Whether the node watches `entry` for changes, as a part of a common directory.
   bool is_watched_entry(const PathEntry& entry, PathAccess access) const;
+  // Whether `path`, which has no symbolic links, is below a common directory, in any mount.
+  bool is_common_path(std::string_view path) const;
   // Whether the installation contains the existing file `path`, which has no symbolic links.
   bool is_installed_file(std::string_view path) const;
 

@@ -265,9 +265,40 @@ FOREIGN_ROWS = [
                        "of its new host reads", "replaced_input", "has changed.*which rank . uses"),
     define_foreign_row("common_input_updated_by_command", "Its subprocess overwrites that file "
                        "through `O_RDWR`", "updated_input", "has changed.*which rank . uses"),
-    define_foreign_row("common_inputs_and_outputs", "Each rank runs `mkdir -p`, and writes and "
-                       "reads its own files beside a common input", "outputs", cause="",
+    define_foreign_row("common_inputs_and_outputs", "Each rank runs `mkdir -p`, and writes, reads "
+                       "and removes its own files beside a common input", "outputs", cause="",
                        faults=TWO_FAULTS[:1]),
+    define_foreign_row("kept_common_outputs", "Each rank keeps such files", "kept_outputs",
+                       "output /srv/local/files/output/1.1, like 1 more, is only on the earlier",
+                       faults=TWO_FAULTS[:1]),
+]
+
+
+def define_output_row(name, description, variant, lost_name="result", **fields):
+    """Returns a row for the feature closed_output.c, which is exact if it has no `lost_name`."""
+    cause = lost_name and f"output /srv/local/{lost_name} is only on the earlier host's disk"
+    return Row(name, description, UNVERIFIED if lost_name else EXACT, cause,
+               features=[f"paths/closed_output.c {variant}"],
+               **{"host_setup": '[ "$HOST_INDEX" != 1 ] || seq 9 >input', "launch_modes": [NODE],
+                  "is_combinable": False, **fields})
+
+
+OUTPUT_ROWS = [
+    define_output_row("closed_local_output", "The rank has closed an output on the failed host's "
+                      "disk", "write", launch_modes=[NODE, LAUNCHER]),
+    define_output_row("local_output_of_setup", "The setup has written it", "setup"),
+    define_output_row("local_output_of_thread", "A second thread has written it", "thread"),
+    define_output_row("updated_local_output", "The rank has written it through `O_RDWR`", "update",
+                      "input"),
+    define_output_row("local_output_in_renamed_directory", "The rank has renamed its directory",
+                      "directory"),
+    define_output_row("local_output_before_exit", "The rank fails after `tdm_finalize_worker`, and "
+                      "its last call has renamed a local output", "last_call",
+                      faults=[Fault(point="renamed")]),
+    define_output_row("local_output_on_same_host", "The rank has closed a local output, and only "
+                      "the worker is killed", "write", "", faults=[Fault(WORKER_KILL)]),
+    define_output_row("removed_local_outputs", "The rank has removed its local files, or has them "
+                      "in `TMPDIR` or below `.cache`", "disposable", ""),
 ]
 
 CHILD_CAUSE = "its subprocess uses /srv/local/files"
@@ -312,4 +343,5 @@ SUBPROCESS_ROWS = [
                      "`tdm_finalize_worker`", "after_finalization", cause=CHILD_CAUSE),
 ]
 
-ROWS = SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + CHANGE_ROWS + FOREIGN_ROWS + SUBPROCESS_ROWS
+ROWS = (SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + CHANGE_ROWS + FOREIGN_ROWS + OUTPUT_ROWS +
+        SUBPROCESS_ROWS)

@@ -37,7 +37,9 @@ static int write_output(int step) {
   char path[64];
   snprintf(path, sizeof path, DIRECTORY "/output/%d.%d", tdm_get_rank(), step);
   REQUIRE(system("mkdir -p " DIRECTORY "/output") == 0 && access(path, F_OK) != 0);
-  return write_rank(path) + read_first_byte(path) + read_first_byte(INPUT_PATH);
+  const int sum = write_rank(path) + read_first_byte(path) + read_first_byte(INPUT_PATH);
+  if (is_variant("outputs")) REQUIRE(unlink(path) == 0);
+  return sum;
 }
 
 static const char* get_command(void) {
@@ -58,7 +60,7 @@ static int run_other_rank(int step) {
 }
 
 int run_step(int step) {
-  if (is_variant("outputs")) return write_output(step);
+  if (is_variant("outputs") || is_variant("kept_outputs")) return write_output(step);
   if (tdm_get_rank() != 1) return run_other_rank(step);
   if (step == 1) REQUIRE(system(get_command()) == 0);
   if (step != 5) return 0;

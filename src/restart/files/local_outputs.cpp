@@ -1,0 +1,107 @@
+#include "restart/files/local_outputs.h"
+
+#include <map>
+#include <string>
+
+#include "restart/files/host_paths.h"
+#include "restart/files/interface.h"
+#include "restart/files/used_paths.h"
+#include "restart/log/path_lock.h"
+#include "restart/paths/path_classifier.h"
+#include "restart/system/library_heap.h"
+
+namespace tidemark {
+namespace {
+
+using LocalOutputs = std::map<std::string, LocalOutput>;
+
+// Never destroyed: exit handlers write files too.
+constinit LocalOutputs* local_outputs = nullptr;
+// The path of an output that a signal handler could not add, because it had interrupted an
+// allocation.
+constinit FirstReason postponed_path;
+// An output has come to be on an earlier host since the last check_local_outputs().
+constinit std::atomic<bool> is_check_due = false;
+
+template <class Function>
+void access_local_outputs(Function&& function) {
+  // A child may have inherited the mutex locked. The ID is 0 before the call filter.
+  const bool is_child = log_state.process_id != 0 && get_real_process_id() != log_state.process_id;
+  if (is_child || is_inside_library_heap()) return;
+  run_with_path_lock([&] {
+    if (local_outputs == nullptr) local_outputs = new LocalOutputs;
+    function(*local_outputs);
+  });
+}
+
+// Libraries keep what they can compute again below `.cache`, as the XDG specification says.
+bool is_disposable_path(const std::string& path) {
+  return is_exempt_path(path) || is_transient_path(path) ||
+         path.find("/.cache/") != std::string::npos;
+}
+
+}  // namespace
+
+void add_local_output(std::string_view path, LocalOutput output) {
+  if (is_inside_library_heap()) postponed_path.set_reason(FixedMessage("{}", path));
+  access_local_outputs([&](LocalOutputs& outputs) {
+    std::string key(path);
+    if (is_disposable_path(key)) return;
+    outputs[std::move(key)] = output;
+    if (output.is_on_earlier_host) is_check_due = true;
+  });
+}
+
+void remove_local_outputs(std::string_view path) {
+  access_local_outputs([&](LocalOutputs& outputs) {
+    const std::string key(path);
+    outputs.erase(key);
+    // '0' is the character after '/'.
+    outputs.erase(outputs.lower_bound(key + '/'), outputs.lower_bound(key + '0'));
+  });
+}
+
+void remove_absent_local_outputs() {
+  access_local_outputs([](LocalOutputs& outputs) {
+    std::erase_if(outputs, [](const auto& output) {
+      struct stat status {};
+      return is_disposable_path(output.first) ||
+             call_kernel(SYS_lstat, output.first.c_str(), &status) == -ENOENT;
+    });
+  });
+}
+
+void mark_outputs_on_earlier_host() {
+  if (postponed_path.is_set()) add_local_output(postponed_path.get_text(), {});
+  access_local_outputs([](LocalOutputs& outputs) {
+    for (auto& [path, output] : outputs) output.is_on_earlier_host = true;
+  });
+  is_check_due = true;
+}
+
+void check_local_outputs(bool is_exiting) {
+  if (!log_state.is_restored || log_state.is_detached) return;
+  // The remaining records may remove an output.
+  if (!is_exiting && (is_replaying() || !is_check_due.exchange(false))) return;
+  std::optional<FixedMessage> reason;
+  access_local_outputs([&](const LocalOutputs& outputs) {
+    const char* first_path = nullptr;
+    size_t lost_count = 0;
+    bool is_final = is_exiting;
+    for (const auto& [path, output] : outputs) {
+      if (!output.is_on_earlier_host) continue;
+      if (!output.is_host_local && is_common_path(path)) continue;
+      is_final = is_final || !is_common_path(path);
+      if (lost_count++ == 0) first_path = path.c_str();
+    }
+    if (lost_count == 0 || !is_final) return;
+    reason = FixedMessage(
+        "it continues on another host, and its output {:.400}{} is only on the earlier host's "
+        "disk, or lost with it (write outputs to a shared file system, and scratch files to "
+        "$TMPDIR)",
+        first_path, lost_count > 1 ? fmt::format(", like {} more,", lost_count - 1) : "");
+  });
+  if (reason) log_state.options.report_unverified_result(reason->get_text());
+}
+
+}  // namespace tidemark
