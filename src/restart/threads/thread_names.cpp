@@ -19,12 +19,16 @@ constexpr size_t kMaxNameSize = 16;
 long transfer_name(pthread_t thread, int number, const char* name, size_t size) {
   clockid_t clock = 0;
   if (const int error = ::pthread_getcpuclockid(thread, &clock)) return -error;
+  // A restored process has other thread IDs, so no checkpoint may follow the translation.
+  const unsigned long signals = to_signal_bit(kSuspendSignal);
+  unsigned long old_signals = 0;
+  call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &signals, &old_signals, sizeof signals);
   // That clock's identifier is ~ID << 3, and a type in the low bits.
   const FixedMessage path("/proc/self/task/{}/comm", translate_thread_id(~(clock >> 3)));
   const long descriptor = call_kernel(SYS_openat, AT_FDCWD, path.get_text(), O_RDWR | O_CLOEXEC);
-  if (descriptor < 0) return descriptor;
-  const long result = call_kernel(number, descriptor, name, size);
-  call_kernel(SYS_close, descriptor);
+  const long result = descriptor < 0 ? descriptor : call_kernel(number, descriptor, name, size);
+  if (descriptor >= 0) call_kernel(SYS_close, descriptor);
+  call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, &old_signals, nullptr, sizeof old_signals);
   return result;
 }
 
