@@ -25,6 +25,7 @@ done
 state_directory=${STATE_DIRECTORY:-tidemark-$SLURM_JOB_ID}
 run_directory=$state_directory/run
 snapshot_directory=$state_directory/snapshots
+setup_mark_path=$state_directory/setup-mark
 workers_per_node=${WORKERS_PER_NODE:-${SLURM_CPUS_PER_TASK:-1}}
 snapshot_interval_seconds=${SNAPSHOT_INTERVAL_SECONDS:-1800}
 max_requeue_count=${MAX_REQUEUE_COUNT:-20}
@@ -113,8 +114,11 @@ has_report_line() { grep -qs "$1" "$run_directory"/report-*.json; }
 has_program_succeeded() { has_report_line '^  "exit_status": 0,'; }
 
 list_manifests() { find -H "$snapshot_directory" -maxdepth 1 -name '*.manifest' "$@" 2>/dev/null; }
-# Before the first snapshot, a rank makes this mark before it changes a file or starts a subprocess.
-has_change_mark() { [[ -n $(find -H "$snapshot_directory" -name '*.incomplete' 2>/dev/null) ]]; }
+# Before the first snapshot, a rank makes a mark before it changes a file or starts a subprocess. Its
+# node makes one before a wrapper starts, or the program has an effect before tdm_init_worker.
+has_change_mark() {
+  [[ -e $setup_mark_path || -n $(find -H "$snapshot_directory" -name '*.incomplete' 2>/dev/null) ]]
+}
 
 # Exits if another job that uses the state directory is running, or is waiting for its next run. Each
 # job adds its own mark before it reads the others, so two never proceed together.
@@ -314,9 +318,11 @@ if [[ -n $(list_manifests) ]]; then
   [[ -z ${SLURM_RESTART_COUNT:-} ]] || has_report_line '^ *"stopped": true' ||
     echo "the job falls back to its last snapshot: it has discarded the later commits" >&2
 elif has_change_mark; then
-  echo "an earlier run has changed files and left no snapshot, so a second start could repeat its outputs;" \
+  echo "an earlier run may have changed files and left no snapshot, so a second start could repeat its outputs;" \
     "restore the program's files, remove $state_directory, and submit the job again" >&2
   exit 1
+else
+  node_assignments+=("TIDEMARK_SETUP_MARK=$setup_mark_path")
 fi
 rm -f "$run_directory"/report-*.json
 

@@ -242,6 +242,7 @@ bool NodeRuntime::undo_move(Rank rank, const std::string& reason) {
 }
 
 void NodeRuntime::remove_worker(Rank rank) {
+  setup_gate_.remove_worker(rank);
   profiler_.record_stop(rank);
   memory_.remove_worker(rank);
   replays_.remove_worker(rank);
@@ -352,6 +353,7 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
     report_path_uses();
   }
   if (std::holds_alternative<CommitAuditRequest>(request)) memory_.reserve_audit_memory();
+  if (std::holds_alternative<SetupEffectRequest>(request)) return setup_gate_.announce_effect(rank);
   protocol_.handle_request(rank, std::move(request));
 }
 
@@ -568,7 +570,6 @@ void NodeRuntime::start_command(Rank rank, bool is_restart, WorkerStart start) {
 }
 
 void NodeRuntime::kill_worker(Rank rank) {
-  setup_gate_.cancel_start(rank);
   workers_.kill_worker(rank);
   store_.detach_worker(rank);
   remove_worker(rank);

@@ -156,8 +156,12 @@ class NodeRuntime final : private NodeHost {
   ProcessSnapshots processes_{{io_context_, options_, launcher_, store_.get_descriptor()},
                               {protocol_, replays_, workers_, resume_point_,
                                store_.get_node_state(), journal_ownership_, snapshots_}};
-  SetupGate setup_gate_{
-      io_context_, [this](Rank rank) { protocol_.handle_request(rank, SetupEffectRequest{}); }};
+  SetupGate setup_gate_{io_context_,
+                        [this](Rank rank) {
+                          if (!fencing_reason_)
+                            protocol_.handle_request(rank, SetupEffectRequest{});
+                        },
+                        [this](const std::string& reason) { end_job(1, reason); }};
   std::optional<CommonDirectoryWatcher> directory_watcher_;
   StatusService status_;
   StopSignalHandler stop_signals_;

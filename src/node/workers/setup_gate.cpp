@@ -12,8 +12,13 @@
 #include <sstream>
 #include <vector>
 
+#include "common/detached_task.h"
+#include "common/files.h"
+
 namespace tidemark {
 namespace {
+
+constexpr std::chrono::milliseconds kMarkPollInterval{2};
 
 // Like execvp().
 std::filesystem::path find_program(const std::string& program) {
@@ -79,10 +84,49 @@ bool can_announce_setup_effects(const std::string& program) {
                              [](const auto& name) { return name.starts_with("libtidemark.so"); });
 }
 
+SetupGate::SetupGate(asio::io_context& io_context, std::function<void(Rank)> send_request,
+                     std::function<void(const std::string&)> report_error)
+    : io_context_(io_context),
+      send_request_(std::move(send_request)),
+      report_error_(std::move(report_error)) {
+  if (const char* path = std::getenv(kSetupMarkVariable)) mark_path_ = path;
+}
+
+void SetupGate::announce_effect(Rank rank) {
+  if (mark_path_.empty()) return send_request_(rank);
+  waiting_ranks_.insert(rank);
+  if (mark_task_.valid()) return;
+  mark_task_ =
+      start_detached_task([path = mark_path_] { publish_file(path, "", {.is_durable = true}); });
+  poll_mark();
+}
+
+void SetupGate::poll_mark() {
+  mark_timer_.expires_after(kMarkPollInterval);
+  mark_timer_.async_wait([this](std::error_code timer_error) {
+    if (timer_error) return;
+    if (mark_task_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      return poll_mark();
+    try {
+      mark_task_.get();
+    } catch (const std::system_error& error) {
+      return report_error_(std::string(kSetupMarkVariable) + ": " + error.what());
+    }
+    mark_path_.clear();
+    while (!waiting_ranks_.empty())
+      send_request_(waiting_ranks_.extract(waiting_ranks_.begin()).value());
+  });
+}
+
+void SetupGate::remove_worker(Rank rank) {
+  starts_.erase(rank);
+  waiting_ranks_.erase(rank);
+}
+
 void SetupGate::delay_start(Rank rank, std::function<void()> start_command) {
   starts_[rank] = std::make_shared<std::function<void()>>(std::move(start_command));
   asio::post(io_context_, [this, rank, start = std::weak_ptr(starts_[rank])] {
-    if (!start.expired()) send_request_(rank);
+    if (!start.expired()) announce_effect(rank);
   });
 }
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Under job.sbatch, a program appends to a file before its first barrier, so the job has no snapshot when it is requeued.
+# Under job.sbatch, a program or its wrapper appends to a file before the first barrier, so the job has no snapshot when it is requeued.
 # In the control, the program only prints.
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/slurm.sh"
@@ -8,12 +8,14 @@ start_slurm || finish_test 2 "NOT REACHED: Slurm does not start"
 get_state() { scontrol --oneliner show job "$job" | grep -o 'JobState=[A-Z_]*' | cut -d= -f2; }
 has_state() { get_state | grep -qx "$1"; }
 try_start_job() { scontrol update JobId="$job" StartTime=now; has_state 'COMPLETED\|FAILED'; }
-paths=(output setup)
+paths=(output setup wrapper)
 [[ $mode != control ]] || paths=(none)
 
 for path in "${paths[@]}"; do
   rm -f continue job.out
-  job=$(sbatch --parsable --nodes=3 --time=60 --output=job.out "$batch_script" ./program "$path")
+  command=(./program "$path")
+  [[ $path != wrapper ]] || command=(sh -c '[ "$TIDEMARK_RANK" != 0 ] || echo header >>wrapper; exec ./program none')
+  job=$(sbatch --parsable --nodes=3 --time=60 --output=job.out "$batch_script" "${command[@]}")
   wait_until 90 grep -q waiting job.out || { cat job.out; finish_test 2 "NOT REACHED: the job has not started"; }
   scontrol requeue "$job"
   wait_until 90 has_state PENDING || finish_test 2 "NOT REACHED: the job is $(get_state)"
