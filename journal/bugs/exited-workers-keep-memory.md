@@ -1,0 +1,9 @@
+# A node keeps the memory of its exited workers
+
+Finding: `exited_workers_keep_their_memory`, by the tester of the core (a model). It is open.
+
+- **Symptom.** While one rank reads the result and the others have exited, a node uses 707 to 729 MiB of its 640 MiB,
+  without a warning.
+- **Cause, from reading.** The exit of a worker closes its account, but only `kill_worker` calls
+  `SharedPageStore::detach_worker`. The view file stays open, and the other ranks get its share of the pool.
+- **Fix.** None was tried. The finding's `FINDING.md` has a proposal.

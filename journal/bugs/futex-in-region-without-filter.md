@@ -1,0 +1,10 @@
+# Without a call filter, a futex wait in a region aborts the rank
+
+Finding: `futex_in_region_aborts_without_filter`, by the developer who fixed `condition_in_region_aborts_rank` (a
+model). It is open.
+
+- **Symptom.** Under `--restart phases`, a thread waits on a semaphore in a region, and another rank writes to its page.
+  After a signal, glibc aborts with "The futex facility returned an unexpected error code".
+- **Cause.** The restarted call fails with `EFAULT` on the protected page. `emulate_futex` repeats such a call, but only
+  the call filter of automatic restart reaches it.
+- **Fix.** None was tried. The finding's `FINDING.md` has a proposal.
