@@ -41,9 +41,9 @@ page cache.
 - Only `tgkill` seemed to need translated identifiers. `pthread_getattr_np` passes one to
   `sched_getaffinity`.
 - Leaking the library's old state at a restore seemed free. Ten restarts of one rank grew its image from 9.2 to
-  9.6 MB and its mappings from 73 to 84. Its destructors cannot run, because its descriptors' numbers have new
-  owners and its condition variables have waiters that no longer exist. The restore now frees the large buffers
-  and the two owning objects. The small allocations of the old engine remain.
+  9.6 MB and its mappings from 73 to 84. Its destructors seemed unusable, because its descriptors' numbers have new
+  owners and its condition variables have waiters that no longer exist. Freeing only the large buffers still
+  [leaked](../bugs/restore-grows-image.md), so the destructors now run, and skip those resources.
 - A restarted Python program ran again up to its first call, which loads the library, and so repeated its
   appends. The import now loads the library in a restarted process. A detached replay starts the doctor's worker
   instead of the job's command.

@@ -70,8 +70,6 @@ class FrameBuffer {
     if (end_ == bytes_.size()) bytes_.resize(2 * end_);
     return std::span(bytes_).subspan(end_);
   }
-  // Nothing but the destructor may follow.
-  void free_storage() { std::exchange(bytes_, {}); }
   bool is_empty() const { return begin_ == end_; }
   void commit_bytes(size_t size) { end_ += size; }
 

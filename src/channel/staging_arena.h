@@ -58,7 +58,9 @@ class ArenaWriter {
   explicit ArenaWriter(StagingArena& arena) : arena_(arena) {}
   ArenaWriter(const ArenaWriter&) = delete;
   ArenaWriter& operator=(const ArenaWriter&) = delete;
-  ~ArenaWriter() { release_segment(); }
+  ~ArenaWriter() {
+    if (!is_destroying_restored_objects) release_segment();
+  }
 
   // Returns `size` <= kSegmentSize bytes, or an empty span if the arena is full.
   std::span<std::byte> reserve_bytes(size_t size);

@@ -31,14 +31,6 @@ class WorkerChannel {
   // Returns whether a process has taken those descriptors over.
   static bool is_claimed(const std::string& descriptor_list);
 
-  // Replaces the destructor in a restored process, which lacks the descriptors and mappings.
-  void free_buffers() {
-    requests_.input.free_storage();
-    grants_.input.free_storage();
-    std::exchange(batch_, {});
-    std::exchange(output_, {});
-  }
-
   const WorkerSettings& get_settings() const { return settings_; }
   const NodeMemory& get_node_memory() const { return node_memory_; }
   NodeMemory& get_node_memory() { return node_memory_; }

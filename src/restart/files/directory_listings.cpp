@@ -121,13 +121,14 @@ int64_t get_output_count() { return output_count; }
 void reset_listing_limit() { logged_size = 0; }
 
 void load_directory_listings() {
-  auto* const loaded_listings = new std::vector<Listing>;
-  listings = loaded_listings;
+  std::vector<Listing> loaded_listings;
   // Otherwise the replay continues after its last output, whose effect no listing shows.
-  if (!log_state.reader.ends_in_output()) return;
-  for (const CallRecord* record : log_state.reader.list_hints(kDirectoryListingNumber)) {
-    loaded_listings->push_back(decode_listing(*record));
+  if (log_state.reader.ends_in_output()) {
+    for (const CallRecord* record : log_state.reader.list_hints(kDirectoryListingNumber))
+      loaded_listings.push_back(decode_listing(*record));
   }
+  if (listings == nullptr || !listings->empty() || !loaded_listings.empty())
+    listings = new std::vector(std::move(loaded_listings));
 }
 
 void verify_directory_listing(const CallRecord& record) {

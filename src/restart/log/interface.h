@@ -73,6 +73,8 @@ struct PresentJob {
   std::string scratch_root;
   // The process is restored from the snapshot of an earlier job.
   bool is_resuming = false;
+
+  bool operator==(const PresentJob&) const = default;
 };
 // Precedes install_call_filter(), and restore_call_state() in each restored process.
 void set_present_job(const PresentJob& job);

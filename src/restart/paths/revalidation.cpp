@@ -16,8 +16,7 @@ namespace {
 constexpr int kSlotBitCount = 14;
 constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
 
-// A part of each key, so that the keys of earlier processes match nothing. It is 0 in a first one.
-constinit std::atomic<uint64_t> start_count = 0;
+constinit std::atomic<bool> is_active = false;
 // The keys of the revalidated inodes. One that another key replaces is only revalidated again.
 constinit std::array<std::atomic<uint64_t>, size_t{1} << kSlotBitCount> slots{};
 
@@ -29,15 +28,20 @@ struct stat read_link_status(const char* path) {
 
 }  // namespace
 
-void start_revalidation() { ++start_count; }
+void start_revalidation() {
+  // An image omits the pages that are zero, so it has only the keys of its own process.
+  for (std::atomic<uint64_t>& slot : slots) {
+    if (slot != 0) slot = 0;
+  }
+  is_active = true;
+}
 
-bool is_revalidation_active() { return start_count != 0; }
+bool is_revalidation_active() { return is_active; }
 
 struct stat read_revalidated_status(const char* path) {
   const struct stat status = read_link_status(path);
   if (!is_revalidation_active() || status.st_mode == 0) return status;
-  const uint64_t key =
-      ((start_count * kMultiplier + status.st_dev) * kMultiplier + status.st_ino) * kMultiplier;
+  const uint64_t key = (status.st_dev * kMultiplier + status.st_ino) * kMultiplier;
   std::atomic<uint64_t>& slot = slots[key >> (64 - kSlotBitCount)];
   if (slot == key) return status;
   struct statx ignored {};

@@ -16,8 +16,10 @@ namespace tidemark {
 
 struct LibraryThread::State {
   const char* name;
-  std::function<void(std::stop_token)> function;
+  std::function<void(const std::stop_token&)> function;
   std::stop_source stop_source;
+  // A token on the stack of an abandoned thread would keep the source's state allocated.
+  std::stop_token stop_token = stop_source.get_token();
   pthread_t handle{};
   // The word that the kernel clears when the thread exits, and for which pthread_join() waits.
   int* exit_word = nullptr;
@@ -49,7 +51,7 @@ void* run_thread(void* argument) {
   call_kernel(SYS_prctl, PR_GET_TID_ADDRESS, &state->exit_word);
   state->thread_id = get_real_thread_id();
   state->thread_id.notify_one();
-  state->function(state->stop_source.get_token());
+  state->function(state->stop_token);
   return nullptr;
 }
 
@@ -59,15 +61,16 @@ void free_abandoned_thread() {
   std::vector<State*>& threads = get_registry().threads;
   const auto position = std::ranges::find(threads, true, &State::is_abandoned);
   if (position == threads.end()) return;
-  // The state remains allocated: its function may own objects that the restore has invalidated.
   *(*position)->exit_word = 0;
   ::pthread_join((*position)->handle, nullptr);
+  delete *position;
   threads.erase(position);
 }
 
 }  // namespace
 
-LibraryThread::LibraryThread(const char* name, std::function<void(std::stop_token)> function) {
+LibraryThread::LibraryThread(const char* name,
+                             std::function<void(const std::stop_token&)> function) {
   free_abandoned_thread();
   std::unique_ptr<State> state(new State{name, std::move(function)});
   sigset_t signals;
@@ -84,7 +87,7 @@ LibraryThread::LibraryThread(const char* name, std::function<void(std::stop_toke
 }
 
 LibraryThread::~LibraryThread() {
-  if (state_ == nullptr) return;
+  if (state_ == nullptr || state_->is_abandoned) return;
   state_->stop_source.request_stop();
   ::pthread_join(state_->handle, nullptr);
   const std::scoped_lock lock(get_registry().mutex);

@@ -137,7 +137,6 @@ class InputLog {
                            const std::set<LockId>& later_locks);
   // Queues the buffered records. It precedes each request that needs them to be replicated.
   void flush_records();
-  void free_buffer() { std::exchange(buffer_, {}); }
 
   // The bytes since start_recording().
   uint64_t get_size_bytes() const { return size_bytes_; }

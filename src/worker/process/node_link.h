@@ -8,7 +8,7 @@
 namespace tidemark {
 
 // Owns the channel, and ties the process to its node. It outlives the engines, so the node
-// supervises a replay too. A restored process abandons it and connects another.
+// supervises a replay too. A restored process destroys it and connects another.
 class NodeLink {
  public:
   // Ends the process.
@@ -19,7 +19,7 @@ class NodeLink {
 
   WorkerChannel& get_channel() { return channel_; }
 
-  // After either of these two, the link must never be destroyed.
+  // After either of these two, only a restored process may destroy the link.
   void enforce_lease() {
     tidemark::enforce_lease(channel_.get_node_memory().get_node_state().lease_deadline);
   }

@@ -3,9 +3,15 @@
 #include <system_error>
 #include <utility>
 
+#include "common/posix.h"
+
 namespace tidemark {
 
 ParallelLoop::~ParallelLoop() {
+  if (is_destroying_restored_objects) {
+    discard_waiters(work_available_);
+    return;
+  }
   const std::scoped_lock lock(mutex_);
   is_stopping_ = true;
   work_available_.notify_all();

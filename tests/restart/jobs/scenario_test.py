@@ -173,3 +173,13 @@ class ScenarioTest(unittest.TestCase):
         # A sample may include the temporary resources of a checkpoint.
         for values in zip(*samples):
             self.assertLessEqual(min(values[-3:]), max(values[:3]) + 1, samples)
+
+    def test_checkpoint_size_is_independent_of_the_restart_count(self) -> None:
+        job = self.start_job("count_steps")
+        sizes = []
+        for _ in range(40):
+            job.kill_rank(1)
+            sizes.append(job.wait_for_protection()[1]["checkpoint_bytes"])
+        self.finish_job(job, 40)
+        # The first restarts use further parts of the stacks and of the library's heap.
+        self.assertLess(min(sizes[-5:]) - max(sizes[:5]), 48 << 10, sizes)
