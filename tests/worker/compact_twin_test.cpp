@@ -14,8 +14,8 @@ class CompactTwins : public WorkerFixture, public ::testing::WithParamInterface<
   // A sweep of this many pages exceeds the stager's backlog, so its first pages are staged.
   static constexpr size_t kSweptPageCount = 3 * kPageCount / 4;
 
-  // The pages of a sweep do not fit with whole twins.
-  CompactTwins() : WorkerFixture(7 * kSweptPageCount * kPageSize / 4) {
+  explicit CompactTwins(uint64_t memory_limit_bytes = uint64_t{1} << 30)
+      : WorkerFixture(memory_limit_bytes) {
     node_.access_state([](NodeState& state) { state.refreshes_pages = GetParam(); });
     // Zero pages have no private twins.
     for (size_t page = 0; page < kPageCount; ++page) commit_remote_byte(page, get_offset(page), 1);
@@ -32,10 +32,17 @@ class CompactTwins : public WorkerFixture, public ::testing::WithParamInterface<
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Refreshes, CompactTwins, ::testing::Bool());
+class CompactTwinsAtTheLimit : public CompactTwins {
+ protected:
+  // The pages of a sweep do not fit with whole twins.
+  CompactTwinsAtTheLimit() : CompactTwins(7 * kSweptPageCount * kPageSize / 4) {}
+};
 
-TEST_P(CompactTwins, SweepsFitIntoLessThanTwiceTheirPages) {
-  // Each sweep must also evict clean pages of the previous one.
+INSTANTIATE_TEST_SUITE_P(Refreshes, CompactTwins, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Refreshes, CompactTwinsAtTheLimit, ::testing::Bool());
+
+TEST_P(CompactTwinsAtTheLimit, SweepsFitIntoLessThanTwiceTheirPages) {
+  // The later sweeps also find clean pages of the previous ones in the view.
   for (const size_t first_page : {size_t{0}, kPageCount - kSweptPageCount, size_t{0}}) {
     const auto value = static_cast<uint8_t>(read_byte(kPageCount / 2, get_offset(kPageCount / 2)));
     write_strips(value + 1, first_page);
