@@ -70,14 +70,19 @@ PageMask find_base_mismatches(const BlockDiff& diff, const std::byte* block);
 // The pages of `waiting` whose delta or checked records may become invalid if `diff` is applied.
 PageMask find_dependent_pages(const BlockDiff& waiting, const BlockDiff& diff);
 
-// Two word-aligned ranges of a block that cover all bytes that a diff changes or depends on. The
-// rows of a column strip give a block at most two. By default they cover the whole block.
+// Two word-aligned ranges of a block that cover all bytes that a diff changes or depends on. By
+// default they cover the whole block.
 struct DiffFootprint {
   struct Range {
-    uint32_t begin = 0;
-    uint32_t end = 0;
+    uint32_t begin;
+    uint32_t end;
   };
   std::array<Range, 2> ranges{Range{0, kBlockSize}};
+  // The diff has more than two records, and they leave much of `ranges` to other writers. The rows
+  // of a column strip do that if the rows of the grid are short, or if its pages are reordered.
+  bool has_gaps = false;
+  // The diff has a delta or a checked record.
+  bool has_base = true;
 
   bool overlaps(const DiffFootprint& other) const {
     bool has_overlap = false;
@@ -89,6 +94,19 @@ struct DiffFootprint {
   }
 };
 DiffFootprint get_footprint(const BlockDiff& diff);
+
+// The ranges of `footprint`, which is that of `diff` or of a superset of its records. If it has
+// gaps, they are instead the word-aligned ranges of the single records. Some may be empty.
+class WordRanges {
+ public:
+  WordRanges(const BlockDiff& diff, const DiffFootprint& footprint);
+  const DiffFootprint::Range* begin() const { return ranges_.data(); }
+  const DiffFootprint::Range* end() const { return ranges_.data() + count_; }
+
+ private:
+  size_t count_ = 0;
+  std::array<DiffFootprint::Range, kPagesPerBlock> ranges_;
+};
 
 // A loop over many small diffs calls these three for later ones. The last reads the records.
 inline void prefetch_index(const BlockDiff& diff) {

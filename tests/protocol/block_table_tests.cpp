@@ -57,14 +57,27 @@ TEST(OverlapFilter, FindsExactlyTheCommonWords) {
       const auto end = static_cast<uint32_t>(begin + random.draw_one_of({1, 10, 10, 100}));
       const DiffFootprint footprint{{DiffFootprint::Range{8 * begin, 8 * end}}};
       const bool is_overlapping = words.lower_bound(begin) != words.lower_bound(end);
-      ASSERT_EQ(filter.overlaps_diffs(BlockId{5}, footprint), is_overlapping);
-      filter.add_diff(BlockId{5}, footprint);
+      ASSERT_EQ(filter.overlaps_diffs({BlockId{5}}, footprint), is_overlapping);
+      filter.add_diff({BlockId{5}}, footprint);
       for (uint32_t word = begin; word < end; ++word) words.insert(word);
       has_overlap |= is_overlapping;
       ASSERT_EQ(filter.has_overlap(BlockId{5}), has_overlap);
     }
     EXPECT_FALSE(filter.has_overlap(BlockId{6}));
   }
+}
+
+TEST(OverlapFilter, ReportsOverlapsFromTheFirstDiffWithABase) {
+  const BlockDiff diff{BlockId{5}};
+  const DiffFootprint masked{.ranges = {DiffFootprint::Range{0, 8}}, .has_base = false};
+  OverlapFilter filter;
+  filter.add_diff(diff, masked);
+  filter.add_diff(diff, masked);
+  EXPECT_FALSE(filter.has_overlap(diff.block));
+  EXPECT_FALSE(filter.overlaps_diffs(diff, masked));
+  filter.add_diff(diff, {.ranges = {DiffFootprint::Range{8, 16}}, .has_base = true});
+  EXPECT_TRUE(filter.has_overlap(diff.block));
+  EXPECT_TRUE(filter.overlaps_diffs(diff, masked));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "diff/word_set.h"
 #include "protocol/coherence/diff_log.h"
 #include "protocol/coherence/messages.h"
 #include "protocol/coherence/range_notices.h"
@@ -117,7 +118,7 @@ class PageCache {
   std::map<NodeId, Unsubscribe> unsent_unsubscriptions_;
   // For apply_in_order(), which would otherwise allocate for each diff.
   std::vector<BlockDiff> diff_sequence_;
-  std::vector<DiffFootprint> footprints_;
+  WordSet sequence_words_;
   // The local diffs that were applied to a copy which may have lacked an earlier diff.
   DiffLog local_diffs_;
   std::deque<BlockId> eviction_queue_;
