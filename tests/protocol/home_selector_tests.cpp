@@ -44,7 +44,7 @@ Result select_homes(uint32_t writer_count) {
       }
       homes[page] = to_shard(get_writer(page, block % writer_count));
     });
-    selector.select_homes(writers, kAllPages, homes);
+    selector.select_homes(writers, {BlockId{block}, kAllPages}, homes);
     for_each_page(kAllPages, [&](unsigned page) {
       bool is_home_a_writer = false;
       bool is_backup_a_writer = false;
@@ -74,6 +74,36 @@ TEST(HomeSelector, GivesMostPagesOfNarrowColumnsSuchABackupWithoutOverloadingASh
   const Result result = select_homes(9);
   EXPECT_GT(result.backed_page_count, 5500U);
   EXPECT_LT(std::ranges::max(result.page_counts), 360U);
+}
+
+// All pages of block i have nine consecutive writers from rank i % kWorkerCount on. Each selector
+// sees `selected_block_count` blocks, as a node sees those of its own homes.
+std::array<unsigned, kWorkerCount> select_dense_homes(unsigned selected_block_count) {
+  constexpr unsigned kWriterCount = 9;
+  const Configuration configuration = create_configuration();
+  std::optional<HomeSelector> selector;
+  std::array<unsigned, kWorkerCount> block_counts{};
+  for (unsigned block = 0; block < 100 * kWorkerCount; ++block) {
+    if (block % selected_block_count == 0) selector.emplace(configuration);
+    const auto get_writer = [&](unsigned offset) { return Rank{(block + offset) % kWorkerCount}; };
+    BlockWriters writers;
+    for (unsigned offset = 0; offset < kWriterCount; ++offset)
+      writers.add_pages(get_writer(offset), kAllPages, 0);
+    std::array<ShardId, kPagesPerBlock> homes{};
+    for_each_page(kAllPages,
+                  [&](unsigned page) { homes[page] = to_shard(get_writer(page % kWriterCount)); });
+    selector->select_homes(writers, {BlockId{block}, kAllPages}, homes);
+    EXPECT_EQ(std::ranges::count(homes, homes[0]), kPagesPerBlock);
+    EXPECT_LT((to_index(homes[0]) + kWorkerCount - block % kWorkerCount) % kWorkerCount,
+              kWriterCount);
+    ++block_counts[to_index(homes[0])];
+  }
+  return block_counts;
+}
+
+TEST(HomeSelector, GivesADenseBlockOneHomeWithoutOverloadingAShard) {
+  for (const unsigned selected_block_count : {1, 10, 100, 3200})
+    EXPECT_LT(std::ranges::max(select_dense_homes(selected_block_count)), 200U);
 }
 
 }  // namespace

@@ -34,6 +34,9 @@ class BlockWriters {
 //
 // Every node that writes a page needs all its changes, and so does the home's backup. If the backup
 // is one of those nodes, each change takes one transfer less (see Publisher and Replicator).
+//
+// Each home of a block costs every writer of its pages another diff. So if a rank writes many pages
+// of a block that have several other writers, such a *part* gets one home.
 class HomeSelector {
  public:
   explicit HomeSelector(const Configuration& configuration)
@@ -41,7 +44,7 @@ class HomeSelector {
 
   // `homes` has the main writer of each of `pages`. Replaces it with a writer whose backup also
   // writes the page, unless that would overload the writer's shard.
-  void select_homes(const BlockWriters& writers, PageMask pages,
+  void select_homes(const BlockWriters& writers, PageSet pages,
                     std::array<ShardId, kPagesPerBlock>& homes);
 
  private:
@@ -52,6 +55,20 @@ class HomeSelector {
     double get_ratio() const;
   };
 
+  struct Part {
+    Rank rank{};
+    PageMask pages = 0;
+    // The rank's load ratio with a pseudo-random fraction of `pages`.
+    double load_ratio = 0;
+  };
+
+  // Returns the pages that are in no part.
+  PageMask assign_parts(const std::vector<BlockWriters::Writer>& writers,
+                        const std::vector<BlockWriters::Writer>& candidates, PageSet pages,
+                        std::array<ShardId, kPagesPerBlock>& homes);
+  // Among the `writers` that write about the most of `pages`, unless those are few.
+  std::optional<Part> find_least_loaded_part(const std::vector<BlockWriters::Writer>& writers,
+                                             PageSet pages) const;
   // Among the writers of page `index`.
   std::optional<Rank> find_least_loaded(const std::vector<BlockWriters::Writer>& writers,
                                         unsigned index) const;
