@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 namespace tidemark::test {
@@ -33,6 +34,32 @@ TEST(Poison, CopyFindsItAtEveryOffsetAndAlignment) {
       for (size_t size = number_size; size <= 176; size += number_size) {
         for (const bool bypasses_cache : {false, true})
           check_copies(number_size, target_offset, size, bypasses_cache);
+      }
+    }
+  }
+}
+
+TEST(Poison, UntypedSearchFindsItAtEveryOffsetInBothByteOrders) {
+  constexpr size_t kSize = 600;
+  for (const size_t number_size : {4, 8}) {
+    // A computation may have set the sign and the quiet bit.
+    for (const bool is_result : {false, true}) {
+      std::array<std::byte, 8> word{};
+      fill_poison(word, number_size, 4096);
+      for (size_t end = number_size; is_result && end <= word.size(); end += number_size) {
+        word[end - 1] |= std::byte{0x80};
+        word[end - 2] |= number_size == 4 ? std::byte{0x40} : std::byte{0x08};
+      }
+      for (const bool is_swapped : {false, true}) {
+        for (size_t offset = 0; offset + word.size() <= kSize; ++offset) {
+          std::vector<std::byte> bytes(kSize);
+          std::ranges::copy(word, &bytes[offset]);
+          if (is_swapped) std::ranges::reverse_copy(word, &bytes[offset]);
+          const PoisonMatch match = find_untyped_poison(bytes, 0).value_or(PoisonMatch{kSize});
+          ASSERT_EQ(match.offset, offset) << number_size << is_result << is_swapped;
+          ASSERT_EQ(match.is_swapped, is_swapped);
+          ASSERT_FALSE(find_untyped_poison(bytes, offset + 1));
+        }
       }
     }
   }

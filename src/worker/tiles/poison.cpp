@@ -124,27 +124,28 @@ bool stream_numbers(std::span<const std::byte> numbers, std::byte* target,
 }
 #endif
 
-// Whether `low` and `high` are the bytes of poison that have most of its marker. It is cheap to
-// compute for all offsets at once.
-template <class Number>
-bool has_marker_bytes(uint8_t low, uint8_t high) {
-  constexpr unsigned kShift = 8 * (sizeof(typename Number::Bits) - 3);
-  const auto differs = [](uint8_t byte, unsigned shift) {
-    return (byte & static_cast<uint8_t>(Number::kMask >> shift)) ^
-           static_cast<uint8_t>(Number::kPattern >> shift);
+// Whether `byte` may be that of poison which has kHigherByteCount more significant bytes, in
+// either format.
+template <unsigned kHigherByteCount>
+bool is_marker_byte(uint8_t byte) {
+  constexpr auto get_byte = [](auto bits) {
+    return static_cast<uint8_t>(bits >> 8 * (sizeof bits - 1 - kHigherByteCount));
   };
-  return static_cast<uint8_t>(differs(low, kShift) | differs(high, kShift + 8)) == 0;
+  constexpr uint8_t kPattern = get_byte(DoubleFormat::kPattern);
+  constexpr uint8_t kMask = get_byte(DoubleFormat::kMask) & get_byte(SingleFormat::kMask) &
+                            ~(kPattern ^ get_byte(SingleFormat::kPattern));
+  return (byte & kMask) == (kPattern & kMask);
 }
 
-// A match at an offset below `count` has these bytes 5 bytes later, or swapped 1 byte later.
-bool may_have_match(const uint8_t* bytes, size_t count) {
+// A match has the three most significant bytes of a number at its end, or swapped at its start. One
+// random offset in 32,768 has them too. The loop has no exit, so that the compiler vectorizes it.
+bool may_have_match(const uint8_t* bytes, size_t offset_count) {
   uint8_t results = 0;
-  for (size_t offset = 0; offset < count; ++offset) {
+  for (size_t offset = 0; offset < offset_count; ++offset) {
     const uint8_t* const word = bytes + offset;
-    results |= static_cast<uint8_t>(has_marker_bytes<DoubleFormat>(word[5], word[6]) |
-                                    has_marker_bytes<SingleFormat>(word[5], word[6]) |
-                                    has_marker_bytes<DoubleFormat>(word[2], word[1]) |
-                                    has_marker_bytes<SingleFormat>(word[2], word[1]));
+    results |= static_cast<uint8_t>(
+        (is_marker_byte<0>(word[7]) & is_marker_byte<1>(word[6]) & is_marker_byte<2>(word[5])) |
+        (is_marker_byte<0>(word[0]) & is_marker_byte<1>(word[1]) & is_marker_byte<2>(word[2])));
   }
   return results != 0;
 }
@@ -166,18 +167,33 @@ std::optional<PoisonMatch> match_word(const std::byte* bytes, size_t offset) {
   return std::nullopt;
 }
 
+std::optional<PoisonMatch> find_match(const std::byte* bytes, IndexRange offsets) {
+  constexpr size_t kVectorSize = 32;
+  for (size_t begin = offsets.begin; begin < offsets.end; begin += kVectorSize) {
+    const size_t count = std::min(kVectorSize, offsets.end - begin);
+    if (!may_have_match(reinterpret_cast<const uint8_t*>(bytes + begin), count)) continue;
+    for (size_t offset = begin; offset < begin + count; ++offset) {
+      if (const std::optional<PoisonMatch> match = match_word(bytes, offset)) return match;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<PoisonMatch> find_untyped_poison(std::span<const std::byte> bytes, size_t offset) {
-  constexpr size_t kBlockSize = 128;
+  constexpr size_t kStepSize = 256;
+  // The processor's own prefetcher stops at the end of a page.
+  constexpr size_t kPrefetchDistance = kPageSize;
   const size_t end = bytes.size() - std::min(bytes.size(), sizeof(uint64_t) - 1);
+  const auto* const data = reinterpret_cast<const uint8_t*>(bytes.data());
   return dispatch_format(sizeof(double), [&](auto) -> std::optional<PoisonMatch> {
-    for (size_t begin = offset; begin < end; begin += kBlockSize) {
-      const size_t count = std::min(kBlockSize, end - begin);
-      if (!may_have_match(reinterpret_cast<const uint8_t*>(&bytes[begin]), count)) continue;
-      for (size_t index = begin; index < begin + count; ++index) {
-        if (const std::optional<PoisonMatch> match = match_word(bytes.data(), index)) return match;
-      }
+    for (size_t begin = offset; begin < end; begin += kStepSize) {
+      const size_t count = std::min(kStepSize, end - begin);
+      for (size_t line = 0; line < kStepSize; line += kCacheLineSize)
+        __builtin_prefetch(data + std::min(begin + line + kPrefetchDistance, end));
+      if (!may_have_match(data + begin, count)) continue;
+      if (const auto match = find_match(bytes.data(), {begin, begin + count})) return match;
     }
     return std::nullopt;
   });
