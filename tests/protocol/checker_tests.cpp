@@ -88,6 +88,50 @@ TEST_F(History, RejectsTheAcknowledgementOfADiscardedInterval) {
   EXPECT_THAT(loop_.get_violation(), StartsWith("P1"));
 }
 
+// Process 1 is protected, and reads what process 0 has released without an acknowledgement.
+class EarlyReleaseHistory : public History {
+ protected:
+  EarlyReleaseHistory() {
+    checker_.allow_early_releases();
+    checker_.record_request(1, CheckpointRequest{});
+    write_under_lock();
+    request_release(0);
+    acquire_lock(1);
+    memory_.check_read(1, 0, 5);
+  }
+
+  void discard_release() {
+    checker_.fence_process(0);
+    memory_.resolve_interval({0, 1}, false, "the end of a replay");
+  }
+};
+
+TEST_F(EarlyReleaseHistory, AcceptsALossThatOnlyFailedProcessesHaveSeen) {
+  checker_.fence_process(1);
+  discard_release();
+  EXPECT_EQ(loop_.get_violation(), "");
+}
+
+TEST_F(EarlyReleaseHistory, RejectsALossThatASurvivorHasSeen) {
+  discard_release();
+  EXPECT_THAT(loop_.get_violation(), StartsWith("I1"));
+}
+
+TEST_F(EarlyReleaseHistory, RejectsALossThatPrecedesAnOutput) {
+  checker_.record_request(1, OutputRequest{});
+  checker_.check_reply(1, Acknowledged{});
+  checker_.fence_process(1);
+  discard_release();
+  EXPECT_THAT(loop_.get_violation(), StartsWith("P1"));
+}
+
+TEST_F(EarlyReleaseHistory, RejectsALossThatPrecedesACommit) {
+  release_lock(1);
+  checker_.fence_process(1);
+  discard_release();
+  EXPECT_THAT(loop_.get_violation(), StartsWith("P1"));
+}
+
 TEST_F(History, RejectsTwoHolders) {
   acquire_lock(0);
   acquire_lock(1);

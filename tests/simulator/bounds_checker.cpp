@@ -38,6 +38,7 @@ void BoundsChecker::check_idle_bounds(const ProtocolStatistics& statistics,
   check_bounds(statistics);
   check_limit("live_notice_count", statistics.live_notice_count, 0);
   check_limit("live_interval_count", statistics.live_interval_count, 0);
+  check_limit("live_suffix_count", statistics.live_suffix_count, 0);
   check_limit("live_diff_count", statistics.live_diff_count, 0);
   // One of several backups keeps its last entries for the others.
   if (scenario_.layout.replica_count < 3 && !has_joining_replicas) {

@@ -18,6 +18,25 @@ void drop_staged_diffs(Random& random, LogAppend& append) {
   }
 }
 
+void drop_suffixes(Defect defect, Packet& packet) {
+  Message& message = packet.envelope.message;
+  if (auto* report = std::get_if<LogsSynchronized>(&message);
+      report && defect == Defect::missing_restoration) {
+    report->suffixes.clear();
+  }
+  if (auto* append = std::get_if<LogAppend>(&message);
+      append && defect == Defect::missing_witnesses) {
+    for (LogEntry& entry : append->entries) {
+      if (auto* witness = std::get_if<WitnessEntry>(&entry)) witness->suffixes.clear();
+    }
+  }
+  if (auto* grant = std::get_if<LockGrant>(&message);
+      grant && defect == Defect::missing_forwarding) {
+    std::erase_if(grant->suffixes,
+                  [&](const LogSuffix& suffix) { return suffix.origin != packet.source.node; });
+  }
+}
+
 }  // namespace
 
 std::optional<Packet> apply_defect_at_source(Defect defect, Random& random, Packet& packet) {
@@ -33,6 +52,7 @@ std::optional<Packet> apply_defect_at_source(Defect defect, Random& random, Pack
       grant && defect == Defect::missing_write_notices) {
     grant->notices.notices.clear();
   }
+  drop_suffixes(defect, packet);
   return std::nullopt;
 }
 

@@ -59,6 +59,9 @@ bool FaultInjector::inject_fault(FaultKind kind, NodeId target) {
     case FaultKind::drain:
       for (uint64_t count = random.draw_below(3); count > 0; --count) group.push_back(draw_node());
       return cluster_.begin_drain({group.begin(), group.end()});
+    case FaultKind::crash_with_stalled_logs:
+      stall_logs_and_crash(target);
+      return true;
     case FaultKind::stale_suspicion: {
       const Ticks duration = random.draw_between(1, random.draw_one_of({300, 3000}));
       cluster_.delay_swaps_until(loop_.get_time() + duration);
@@ -100,6 +103,24 @@ Ticks FaultInjector::isolate_nodes(const std::vector<NodeId>& group, bool blocks
                          [this, group] { cluster_.evict_nodes(group); });
   }
   return end_time;
+}
+
+void FaultInjector::stall_logs_and_crash(NodeId target) {
+  Random& random = loop_.get_random();
+  const Ticks delay =
+      random.draw_between(1, random.draw_one_of({5, 30}) * scenario_.timing.control_delay);
+  const Ticks end_time = loop_.get_time() + delay + 100 * scenario_.timing.membership_delay;
+  const unsigned stall_percent = random.draw_one_of({50, 100});
+  const std::vector<NodeId> nodes{target, random.draw_chance(60) ? draw_node() : target};
+  for (const ShardPlacement& shard : cluster_.get_configuration().shards) {
+    const NodeId primary = shard.replicas.front().node;
+    if (std::ranges::count(nodes, primary) == 0 || !random.draw_chance(stall_percent)) continue;
+    for (const Replica& backup : std::span(shard.replicas).subspan(1))
+      cluster_.get_network().block_link(primary, backup.node, end_time);
+  }
+  loop_.schedule_event(delay, [this, nodes] {
+    if (!cluster_.get_exit_status() && !cluster_.crash_nodes(nodes)) crash_machine(nodes.front());
+  });
 }
 
 NodeId FaultInjector::draw_node() {

@@ -19,6 +19,7 @@ class FaultInjector {
   bool crash_machine(NodeId target);
   // Blocks links between `group` and the other nodes, and returns the time at which that ends.
   Ticks isolate_nodes(const std::vector<NodeId>& group, bool blocks_input, bool blocks_output);
+  void stall_logs_and_crash(NodeId target);
   NodeId draw_node();
 
   EventLoop& loop_;

@@ -117,7 +117,8 @@ bool ModelWorker::run_checkpoint_actions() {
       file_requests_ = {FileLockRequest{LockId{UINT64_MAX - random.draw_below(2)}}, OutputRequest{},
                         FileLockRequest{}};
     } else if (random.draw_chance(70)) {
-      send_request(OutputRequest{});
+      const unsigned percent = checkpoints_->last_output_percent;
+      send_request(OutputRequest{.is_last = percent != 0 && random.draw_chance(percent)});
     }
   } else {
     return false;

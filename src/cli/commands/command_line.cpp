@@ -174,6 +174,8 @@ void add_restart_options(CLI::App& app, RestartOptions& restart) {
       "With --replication auto or replay: stop tracking the pages that only one rank uses");
   app.add_flag("--unconfirmed-acquires", restart.has_unconfirmed_acquires,
                "Grant locks to protected ranks before their backups answer; releases still wait");
+  app.add_flag("--early-release,!--no-early-release", restart.has_early_release,
+               "Pass a contended lock between protected ranks while its release is replicated");
 }
 
 void add_diagnosis_options(CLI::App& app, LaunchOptions& launch) {

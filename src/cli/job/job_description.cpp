@@ -15,7 +15,7 @@ namespace tidemark {
 // NOLINTBEGIN
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartOptions, mode, replication, max_replay_time_ms, directory,
                                    common_directories, restore_prefix, openmp, has_exclusive_pages,
-                                   has_unconfirmed_acquires)
+                                   has_unconfirmed_acquires, has_early_release)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotOptions, directory, interval_ms, signal_number,
                                    resume_directory, ignores_images, fallback_checksums,

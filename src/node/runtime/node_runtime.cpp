@@ -43,6 +43,7 @@ ProtocolOptions build_protocol_options(const NodeOptions& options) {
   protocol.worker_core_count = std::max(compute_host_share(options).cores_per_worker, 1U);
   protocol.has_unconfirmed_acquires = options.restart.has_unconfirmed_acquires;
   protocol.has_page_orders = options.has_page_orders();
+  protocol.has_early_release = options.restart.has_early_release;
   constexpr unsigned kExclusivePagePeriod = 4;
   if (options.restart.has_exclusive_pages) protocol.exclusive_page_period = kExclusivePagePeriod;
   // Both ends of a transfer hold its window, which the memory budget does not include.

@@ -4,7 +4,7 @@
 
 namespace tidemark {
 
-// An interval of a local rank, once it is committed and all its homes have sealed it.
+// An interval of a local rank, once all its homes have sealed it and it is committed or published.
 struct CommittedInterval {
   Rank writer{};
   // The diffs for homes on other nodes, with those nodes.

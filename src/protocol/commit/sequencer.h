@@ -63,6 +63,7 @@ class Sequencer {
     std::vector<StageProbe> probes;
     std::optional<uint32_t> stage_count;
     bool is_committed = false;
+    bool needs_preliminary_ack = false;
     RankTimestamp rank_timestamp;
     std::vector<uint64_t> read_offsets;
   };

@@ -47,6 +47,8 @@ class EpochState {
       replication_endpoint_, node_.replicas, replicator_,
       [this](bool can_move_ranks) { moves_.handle_copies_complete(can_move_ranks); }};
   TransferQueue transfers_{replication_endpoint_};
+  PendingSuffixes suffixes_{node_.environment, replicator_, node_.replicas.get_suffix_store(),
+                            [this] { return node_.sessions.are_outputs_announced(); }};
 
   const Endpoint<RestartMessage> restart_endpoint_;
   CheckpointTransfers checkpoint_transfers_{restart_endpoint_, replicator_, copier_, transfers_,
@@ -87,11 +89,11 @@ class EpochState {
   // It only stores the references to the three components that follow it.
   RequestHandler requests_{sync_endpoint_, replicator_, node_.sessions, coherence_, committer_,
                            locks_,         conditions_, barrier_,       regions_,   checkpoints_,
-                           replay_,        ownership_,  exits_,         results_};
-  LockTokens locks_{sync_endpoint_, coherence_, races_, requests_};
+                           replay_,        ownership_,  exits_,         results_,   suffixes_};
+  LockTokens locks_{sync_endpoint_, coherence_, suffixes_, races_, requests_};
   Conditions conditions_{sync_endpoint_, requests_};
   Barrier barrier_{sync_endpoint_, node_.replicas, node_.barriers, requests_};
-  LockManager lock_manager_{sync_endpoint_, coherence_};
+  LockManager lock_manager_{sync_endpoint_, coherence_, suffixes_};
 
   const Endpoint<RecoveryMessage> recovery_endpoint_;
   Snapshots snapshots_{recovery_endpoint_, replicator_,         sequencer_,

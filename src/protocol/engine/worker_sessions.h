@@ -32,6 +32,8 @@ struct WorkerSession {
   // The worker has restored a checkpoint.
   bool is_restored = false;
   std::optional<std::string> replay_failure;
+  // See OutputRequest::is_last.
+  bool has_unannounced_outputs = false;
   CheckpointDemand checkpoint_demand = CheckpointDemand::none;
   // The locks that were granted, and that no commit entry has released.
   std::set<LockId> held_locks;
@@ -79,6 +81,8 @@ class WorkerSessions {
   std::vector<LockId> list_held_locks() const;
   // The awaited locks with their WorkerSession::dead_owners.
   std::vector<std::pair<LockId, Rank>> list_reported_orphans() const;
+  // Whether every worker waits for its backups before each effect outside shared memory.
+  bool are_outputs_announced() const;
   void request_checkpoint(Rank rank);
   void send_reply(Rank rank, WorkerReply reply);
   // Interrupts the worker's wait at a barrier.

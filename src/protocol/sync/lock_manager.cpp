@@ -40,6 +40,10 @@ void LockManager::handle_message(NodeId source, LockRequest& request) {
 }
 
 void LockManager::handle_message(NodeId source, const LockReturn& returned) {
+  suffixes_.accept_suffixes(returned.suffixes, [=, this] { receive_tokens(source, returned); });
+}
+
+void LockManager::receive_tokens(NodeId source, const LockReturn& returned) {
   coherence_.receive_notices(returned.notices);
   for (const auto& [lock, ticket] : returned.tickets) {
     // Otherwise a LockForward is on its way to `source`, which grants the lock after all.

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "protocol/coherence/coherence.h"
+#include "protocol/replication/pending_suffixes.h"
 #include "protocol/sync/messages.h"
 
 namespace tidemark {
@@ -14,8 +15,8 @@ NodeId get_lock_manager(const Configuration& configuration, LockId lock);
 // nodes. The manager tells the last node its successor, and does not see the token's handovers.
 class LockManager {
  public:
-  LockManager(const Endpoint<SyncMessage>& node, Coherence& coherence)
-      : node_(node), coherence_(coherence) {}
+  LockManager(const Endpoint<SyncMessage>& node, Coherence& coherence, PendingSuffixes& suffixes)
+      : node_(node), coherence_(coherence), suffixes_(suffixes) {}
 
   void handle_message(NodeId source, LockRequest& request);
   void handle_message(NodeId source, const LockReturn& returned);
@@ -31,8 +32,11 @@ class LockManager {
   size_t get_lock_count() const { return queues_.size() + dead_owners_.size(); }
 
  private:
+  void receive_tokens(NodeId source, const LockReturn& returned);
+
   const Endpoint<SyncMessage>& node_;
   Coherence& coherence_;
+  PendingSuffixes& suffixes_;
   // The manager has the token of a lock without a queue. A queue lists a node at most once, and
   // its first nodes may have passed the token on.
   std::unordered_map<LockId, std::vector<LockQueueEntry>> queues_;

@@ -36,6 +36,8 @@ enum class OpenMpMode : uint8_t {
   native,
 };
 
+inline constexpr bool kHasEarlyReleaseByDefault = true;
+
 struct RestartOptions {
   RestartMode mode = RestartMode::automatic;
   ReplicationMode replication = ReplicationMode::diffs;
@@ -61,9 +63,12 @@ struct RestartOptions {
   // a rank that is cut off can then take a lock, which P5 excludes. Turn it on for short steps on a
   // network with milliseconds of latency; see journal/decisions/round-trips.md.
   bool has_unconfirmed_acquires = false;
+  // A contended lock passes between protected ranks before the backups have its release, which
+  // saves a round trip in each handover; see PendingSuffixes.
+  bool has_early_release = kHasEarlyReleaseByDefault;
   TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory, common_directories,
                   scratch_root, scratch_link_root, restore_prefix, openmp, has_exclusive_pages,
-                  has_unconfirmed_acquires)
+                  has_unconfirmed_acquires, has_early_release)
 
   // Returns an empty path if the rank with `rank_index` has no private TMPDIR.
   std::string get_scratch_path(uint32_t rank_index) const {

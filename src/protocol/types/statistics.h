@@ -12,6 +12,14 @@ struct ProtocolStatistics {
   uint64_t acquire_count = 0;
   // The subset that was granted before the backups had answered.
   uint64_t unconfirmed_grant_count = 0;
+  // Releases whose lock passed on before the backups had answered, and those that a limit of the
+  // suffixes has prevented.
+  uint64_t early_release_count = 0;
+  uint64_t refused_suffix_count = 0;
+  // Tokens with pending suffixes that waited for a backup, because a local rank was unprotected.
+  uint64_t delayed_grant_count = 0;
+  // Logs that a recovery has completed from a suffix.
+  uint64_t restored_suffix_count = 0;
   // Diffs of other ranks that the homes on this node have prepared.
   uint64_t prepared_diff_count = 0;
   // Checked records that reached the homes on this node, and the subset that these have rejected.
@@ -76,6 +84,7 @@ struct ProtocolStatistics {
   uint64_t live_log_entry_count = 0;
   uint64_t live_notice_count = 0;
   uint64_t live_lock_count = 0;
+  uint64_t live_suffix_count = 0;
   uint64_t cached_page_count = 0;
   uint64_t replica_page_count = 0;
 };

@@ -1,0 +1,74 @@
+# A contended lock passes on before its release is replicated
+
+## The problem
+
+A solver that adds to one global counter in each step took 3.0 to 4.6 s per step with 256 workers on 64 machines. Traces of 64 emulated nodes with 4 workers each
+gave the parts of a handover, in round trips:
+
+| Part | Round trips |
+|---|---|
+| The worker under the lock | 0.06 |
+| Its commit, four per node | 1.14 |
+| The grant on an open connection | 0.59 |
+| The grant on a new connection: 494 of 767 in 12 steps | 4.23 |
+
+The limit is half a round trip per node, and the critical sections.
+
+## Early connections
+
+The queue has a new order in each step, and 64 nodes have 2,016 pairs. `LockForward` now makes the transport connect to the successor, on all waiting nodes at once.
+
+| Option | Verdict |
+|---|---|
+| An empty message opens the connection | Works, but wakes the peer in every step, and a failed peer would show as a stalled link |
+| A stable order of the queue | Rejected: the lock would wait for late ranks. The connection limit evicts the least recently used connection, and the forward refreshes that time |
+| A shorter handshake: TCP, TLS and the hello take one round trip each | Not needed. Only the first grant of a step can still meet one |
+
+## Early release
+
+[The design](../../docs/design/architecture.md#early-release) has the rules. Its alternatives:
+
+| Option | Verdict |
+|---|---|
+| Within a node only | Gains about half as much, and needs the same witness entries |
+| The library commits a rank's earlier writes before a contended acquire | Rejected: a dead holder's earlier writes would survive, against P4 |
+| No limit of the pending suffixes | Slower. Each hop makes them pending again, so a grant grew to hundreds of kB |
+| A second limit at the receiver of a grant | Dropped. A release that waits ends all pending suffixes, so the limit at the origin suffices, and a grant never waits behind a bulk log |
+
+## Why it is the default
+
+The condition is that no surviving rank, output, file or snapshot has ever seen a write that is later lost, and that P1 to P5 stay as they are. A pending write is in the
+cache and the combined pages of the nodes that store its suffix, and nowhere else: homes apply and serve it only after the commit. These are the ways in which it can leave such a node.
+
+| Way | Why it is safe | Evidence |
+|---|---|---|
+| A grant or a returned token, of any lock | It carries all pending suffixes | Simulator; `missing-forwarding` fails |
+| A later commit, contributions and tiled arrays included | The witness entry precedes it in its log | Simulator; `missing-witnesses` fails |
+| A surviving rank's private memory | Its node reports the suffix in every recovery | Simulator; `missing-restoration` fails |
+| Standard streams, writes, renames and other changes of files | A protected rank waits for its log before each. A run of writes waits only at its first, but ends at each grant | Simulator for the request; `live_calls.cpp` and `write_run.h`, read |
+| Sockets, pipes, shared mappings, outputs of other threads, `execve`, calls outside the allow list | The rank becomes unprotected first, and waits for its log. Later grants wait for a backup | Simulator; `log_state.cpp`, read |
+| Subprocesses, and outputs after one | **The prototype was wrong here.** The rank keeps its checkpoint, but announces no further output. `OutputRequest::is_last` now tells the node | `EarlyRelease.GrantAfterASubprocessWaitsForTheBackup`; simulator |
+| Unprotected ranks, `--restart phases` | A node with such a rank neither publishes nor shows pending writes | `Suffixes.AreNotShownToAnUnprotectedRank`, `EarlyRelease.RequiresCheckpoints` |
+| Checkpoints and input logs | They count only through entries behind the witness entry | Simulator |
+| Snapshots, their cuts and stops | They follow a barrier. Each arrival follows the acknowledgement of the rank's releases, and a rank that has arrived publishes nothing | Simulator |
+| Exits | Status 0 follows the final barrier. Any other exit ends the job | |
+| A worker whose node has died | It kills itself at the closed channel, before the output | `restart_controller.cpp`, read |
+| A worker that has got `TDM_ERROR_UNAVAILABLE` | Its outputs do not wait, but the job has ended, and P5 already leaves its pending commits open | `node_runtime.cpp`, read |
+| Messages to the launcher and the membership | They have no contents of pages | |
+| Drains and moves | Their epochs publish nothing, and begin with a recovery | Simulator |
+| Unsent and exclusive pages | The node copies them after the commit. A suffix has the inputs, so the replay ends after that commit | Simulator |
+| A new region | It is an output, and the metadata shard gets the witness entries too | Simulator |
+| Signals of conditions, timeouts of acquires | They carry no values, and may be spurious | |
+
+P1 holds because a release still returns only after its own backups have answered, which then store all that it depends on. P5 holds as before: each acquire is confirmed by its
+backups after its call began, and can return later, when those are no longer reachable.
+
+Two outputs do not wait, and neither was exact before: a later write of a run whose data comes from a racing read, which the successor reports as a divergence, and the output of a signal handler that
+has interrupted the library's writer of the call log.
+
+### What the review of the prototype changed in the recovery
+
+- **Restored logs had empty witness entries.** If the only node with two dependent suffixes failed after one of them was restored, that commit survived without the other. The first restored witness entry now
+  gets all suffixes of the recovery. 43,000 seeds of the prototype had not reached this.
+- **A drain could remove the nodes with a suffix** while only the new primary had its entries. The recovery now waits for their replication before it starts the copies.
+- A first rewrite kept a child's report in the parent's lasting store. A report omits the suffixes of unchanged primaries, so a second failure could have restored a commit without its dependency. This was found by reading.

@@ -1,0 +1,61 @@
+// In each step, every rank takes a ticket from one counter under one lock, until the file `stop`
+// exists. The private sums of the tickets show whether a rank has seen an increment that was lost.
+// With the argument `fork`, each rank runs a subprocess before each acquire.
+#include <sys/wait.h>
+#include <tidemark/tidemark.h>
+#include <unistd.h>
+
+#include <cinttypes>
+#include <cstdio>
+#include <cstdlib>
+
+namespace {
+
+struct SharedState {
+  uint64_t next_ticket;
+  uint64_t ticket_sum;
+  uint64_t last_step;
+};
+
+void run_subprocess() {
+  const pid_t child_id = ::fork();
+  if (child_id == 0) std::_Exit(0);
+  if (::waitpid(child_id, nullptr, 0) != child_id) std::abort();
+}
+
+}  // namespace
+
+int main(int argument_count, char** /*arguments*/) {
+  tdm_init_worker(0);
+  void* address = nullptr;
+  tdm_map_region("state", sizeof(SharedState), &address);
+  SharedState& state = *static_cast<SharedState*>(address);
+  // The first commit waits for the rank's first checkpoint.
+  tdm_wait_barrier();
+  uint64_t ticket_sum = 0;
+  uint64_t step = 0;
+  for (bool is_last_step = false; !is_last_step;) {
+    ++step;
+    if (argument_count > 1) run_subprocess();
+    tdm_acquire_lock(0);
+    const uint64_t ticket = state.next_ticket++;
+    ticket_sum += ticket;
+    // The other ranks join the queue meanwhile.
+    if (ticket % tdm_get_worker_count() == 0) ::usleep(2000);
+    if (ticket % 7 == 0) {
+      std::printf("ticket %" PRIu64 "\n", ticket);
+      std::fflush(stdout);
+    }
+    if (tdm_get_rank() == 0 && state.last_step == 0 && ::access("stop", F_OK) == 0)
+      state.last_step = step + 1;
+    is_last_step = state.last_step == step;
+    if (is_last_step) state.ticket_sum += ticket_sum;
+    tdm_release_lock(0);
+    tdm_wait_barrier();
+  }
+  if (tdm_get_rank() == 0) {
+    std::printf("result %" PRIu64 " %" PRIu64 " %" PRIu64 "\n", step, state.next_ticket,
+                state.ticket_sum);
+  }
+  tdm_finalize_worker();
+}
