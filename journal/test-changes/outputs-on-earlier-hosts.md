@@ -5,3 +5,6 @@ See [the bug](../bugs/closed-local-output.md).
 The row `common_inputs_and_outputs` required status 0 although two outputs of the rank existed only on the failed host. It is now two rows with its fault and its calls.
 Under the old name, each step also removes its file, and the result must be exact, so a false conflict in the common directory still fails it. `kept_common_outputs` is the
 old program, and must be unverified with the names of those outputs as its first cause.
+
+**Review,** by reading, by the developer of the rollback (a model). The old row was wrong: it required status 0 with lost outputs, which is that bug. The pair is as strict. The exact row keeps the fault and
+every call, and the other adds the names. A later, false cause in the job that keeps its files would go unnoticed, but the exact row makes the same uses of the common directory.
