@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "protocol/types/page_order.h"
-#include "protocol/types/page_store.h"
+#include "snapshot/freezable_store.h"
 
 namespace tidemark {
 
@@ -27,10 +27,10 @@ class FrozenPages {
     Bytes contents;
   };
 
-  // `pages` names each block once. Blocks of `store` must keep their addresses, and the store must
-  // outlive this object. Copies occupy at most `max_copy_count` (at least 2) blocks of memory.
-  // `orders` translates `pages`, which are node pages.
-  FrozenPages(PageStore& store, std::vector<PageSet> pages, size_t max_copy_count,
+  // `pages` names each block once. `store` must outlive this object. Copies occupy at most
+  // `max_copy_count` (at least 2) blocks of memory. `orders` translates `pages`, which are node
+  // pages.
+  FrozenPages(FreezableStore& store, std::vector<PageSet> pages, size_t max_copy_count,
               PageOrders orders = {});
   ~FrozenPages() { cancel_copying("the snapshot was abandoned"); }
 
@@ -40,24 +40,24 @@ class FrozenPages {
   void preserve_block(BlockId block);
   // Blocks. Returns nothing after the last block. Throws std::runtime_error after a cancellation.
   std::optional<BlockCopy> take_copy();
-  // Frees the copies. The first reason is kept.
+  // Frees the copies, and returns once no thread reads the store. The first reason is kept.
   void cancel_copying(const std::string& reason);
 
  private:
   struct Source {
     PageMask pages = 0;
-    // It is null for a permuted block.
-    const std::byte* block = nullptr;
+    // It is empty for a permuted block.
+    FreezableStore::PageReader read_pages;
     bool is_being_copied = false;
   };
   struct PermutedBlock {
-    const std::byte* address = nullptr;
+    FreezableStore::PageReader read_pages;
     // The frozen pages that preserve_block() has not handled. Only that function accesses them.
     PageMask unpreserved_pages = 0;
   };
 
   void preserve_view_block(BlockId block);
-  const std::byte* get_permuted_page(BlockId view_block, unsigned index) const;
+  void read_permuted_page(BlockId view_block, unsigned index, std::byte* target) const;
   void copy_ahead(const std::vector<PageSet>& pages);
   // Does nothing if another thread has begun to copy the block. Releases `lock` meanwhile.
   void copy_block(std::unique_lock<std::mutex>& lock, BlockId block);
@@ -70,6 +70,7 @@ class FrozenPages {
   std::condition_variable changed_;
   // View blocks whose copy is not complete.
   std::unordered_map<BlockId, Source> sources_;
+  size_t running_copy_count_ = 0;
   std::deque<BlockCopy> copies_;
   std::optional<std::string> cancellation_reason_;
   std::jthread copier_;
@@ -79,7 +80,7 @@ class FrozenPages {
 // calls it.
 class CopyOnWriteStore final : public PageStore {
  public:
-  explicit CopyOnWriteStore(PageStore& store) : store_(store) {}
+  explicit CopyOnWriteStore(FreezableStore& store) : store_(store) {}
 
   // Replaces the pages that were frozen before. They are preserved while the result has an owner.
   std::shared_ptr<FrozenPages> freeze_pages(const std::vector<PageSet>& pages,
@@ -107,7 +108,7 @@ class CopyOnWriteStore final : public PageStore {
  private:
   void preserve_block(Area area, BlockId block);
 
-  PageStore& store_;
+  FreezableStore& store_;
   std::weak_ptr<FrozenPages> frozen_pages_;
 };
 

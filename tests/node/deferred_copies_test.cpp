@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "node/pages/shared_page_store.h"
+#include "snapshot/frozen_pages.h"
 #include "worker/memory/before_images.h"
 
 namespace tidemark {
@@ -33,7 +34,7 @@ class DeferredCopyTest : public testing::Test {
     images_.set_preservation({kBlock, written_pages_}, is_preserved);
   }
   void acknowledge_commit() {
-    store_.copy_worker_pages(Rank{0}, {kBlock, std::exchange(written_pages_, 0)});
+    protocol_store_.copy_worker_pages(Rank{0}, {kBlock, std::exchange(written_pages_, 0)});
   }
   void close_interval() {
     images_.reset_block(kBlock, 0);
@@ -48,7 +49,8 @@ class DeferredCopyTest : public testing::Test {
   }
   // Returns the value of all bytes of the page, or -1 if they differ.
   int read_replica(unsigned index = 0) {
-    const std::span page(store_.get_block(Area::replica, kBlock) + index * kPageSize, kPageSize);
+    const std::span page(protocol_store_.get_block(Area::replica, kBlock) + index * kPageSize,
+                         kPageSize);
     return std::ranges::count(page, page[0]) == kPageSize ? std::to_integer<int>(page[0]) : -1;
   }
 
@@ -56,6 +58,7 @@ class DeferredCopyTest : public testing::Test {
   AddressSpace space_{kBaseAddress};
   BeforeImages images_{table_, space_};
   SharedPageStore store_{1};
+  CopyOnWriteStore protocol_store_{store_};
   PageMask written_pages_ = 0;
 };
 
@@ -119,6 +122,46 @@ TEST_F(DeferredCopyTest, ReturnsTheAcknowledgedContentsAtEveryPointOfRandomInter
     check_sometimes();
     close_interval();
     check_sometimes();
+  }
+}
+
+TEST_F(DeferredCopyTest, SnapshotLeavesDeferredPagesOutOfTheReplica) {
+  for (unsigned index = 0; index < kPagesPerBlock; ++index) write_page(index, 1);
+  request_commit();
+  acknowledge_commit();
+  close_interval();
+  const uint64_t allocated_size = measure_file(store_.get_descriptor());
+  const auto copy = protocol_store_.freeze_pages({{kBlock, kAllPages}}, 4)->take_copy();
+  EXPECT_EQ(std::ranges::count(copy.value().contents.get_view(), std::byte{1}), kBlockSize);
+  EXPECT_LT(measure_file(store_.get_descriptor()), allocated_size + kBlockSize / 2);
+}
+
+// A block mixes deferred pages with those of the replica, and the worker continues meanwhile.
+TEST_F(DeferredCopyTest, SnapshotHasTheAcknowledgedContentsOfRandomIntervals) {
+  constexpr unsigned kPageCount = 6;
+  constexpr PageMask kSavedPages = 0b111011;
+  std::mt19937 generator(1);
+  std::array<uint8_t, kPageCount> view{};
+  const auto run_interval = [&] {
+    for (unsigned count = generator() % 4 + 1; count != 0; --count) {
+      const unsigned index = generator() % kPageCount;
+      write_page(index, view[index] = static_cast<uint8_t>(generator()));
+    }
+    request_commit(generator() % 4 != 0);
+    acknowledge_commit();
+    close_interval();
+  };
+  for (int snapshot = 0; snapshot < 1000 && !HasFailure(); ++snapshot) {
+    run_interval();
+    if (generator() % 8 == 0) read_replica();
+    std::vector<std::byte> expected;
+    for_each_page(kSavedPages, [&](unsigned index) {
+      expected.insert(expected.end(), kPageSize, std::byte{view[index]});
+    });
+    const auto frozen_pages = protocol_store_.freeze_pages({{kBlock, kSavedPages}}, 4);
+    for (unsigned count = generator() % 3; count != 0; --count) run_interval();
+    const auto copy = frozen_pages->take_copy();
+    EXPECT_TRUE(std::ranges::equal(copy.value().contents.get_view(), expected)) << snapshot;
   }
 }
 

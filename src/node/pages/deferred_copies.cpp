@@ -49,6 +49,13 @@ std::optional<WorkerPages> DeferredCopies::take_copy(BlockId block_id) {
                      block.outdated_images};
 }
 
+std::optional<WorkerPages> DeferredCopies::find_copy(BlockId block_id) const {
+  const auto entry = blocks_.find(block_id);
+  if (entry == blocks_.end() || entry->second.deferred_pages == 0) return std::nullopt;
+  const Block& block = entry->second;
+  return WorkerPages{{block_id, block.deferred_pages}, block.view, block.outdated_images};
+}
+
 std::vector<BlockId> DeferredCopies::list_blocks(const WorkerView& view) const {
   std::vector<BlockId> block_ids;
   for (const auto& [block_id, block] : blocks_) {

@@ -30,6 +30,8 @@ class DeferredCopies {
   Decision record_commit(const std::shared_ptr<const WorkerView>& view, PageSet pages);
   // Returns the copy that must precede an access to the block, if any.
   std::optional<WorkerPages> take_copy(BlockId block);
+  // The same, but the pages stay deferred.
+  std::optional<WorkerPages> find_copy(BlockId block) const;
   std::vector<BlockId> list_blocks(const WorkerView& view) const;
   void discard_pages(PageSet pages);
   void remove_blocks(BlockRange blocks);

@@ -1,5 +1,7 @@
 #include "node/pages/shared_page_store.h"
 
+#include <cstring>
+
 #include "common/check.h"
 #include "common/memory_advice.h"
 #include "common/progress.h"
@@ -172,6 +174,29 @@ std::byte* SharedPageStore::get_block(Area area, BlockId block) {
     changes_.finish_block(block);
   }
   return memory_.get_block(area, block);
+}
+
+// Deferred pages stay with their worker. Their copy would occupy this thread, and the replica's
+// memory for many commits.
+FreezableStore::PageReader SharedPageStore::create_page_reader(BlockId block) {
+  record_progress();
+  changes_.finish_block(block);
+  const WorkerPages deferred = deferred_copies_.find_copy(block).value_or(WorkerPages{});
+  // Another thread could not report a failure to map the block.
+  if (deferred.view) deferred.view->get_block(block);
+  const std::byte* replica = memory_.get_block(Area::replica, block);
+  return [block, deferred, replica](PageMask pages, std::byte* target) {
+    const auto get_target = [&](unsigned index) {
+      return target + count_pages(pages & get_page_range(0, index)) * kPageSize;
+    };
+    for_each_run(pages & ~deferred.pages.pages, [&](unsigned first, unsigned count) {
+      std::memcpy(get_target(first), replica + first * kPageSize, count * kPageSize);
+    });
+    for_each_run(pages & deferred.pages.pages, [&](unsigned first, unsigned count) {
+      deferred.view->copy_preserved_pages({block, get_page_range(first, count)},
+                                          *deferred.outdated_images, get_target(first), first);
+    });
+  };
 }
 
 void SharedPageStore::discard_pages(Area area, PageSet pages) {

@@ -4,13 +4,14 @@
 #include <map>
 
 #include "node/pages/change_queue.h"
+#include "snapshot/freezable_store.h"
 
 namespace tidemark {
 
 // A PageStore in a memory file that workers map. Background threads apply large diffs, and the
 // calling thread takes over a block's diffs when it needs the block. Pages that their worker
 // preserves are copied only then. One thread calls it.
-class SharedPageStore final : public PageStore {
+class SharedPageStore final : public FreezableStore {
  public:
   explicit SharedPageStore(unsigned thread_count);
 
@@ -24,6 +25,7 @@ class SharedPageStore final : public PageStore {
   uint32_t get_discard_count(BlockId block) const override;
   PageMask get_pinned_pages(BlockId block) const override;
   void set_pinned_pages(BlockId block, PageMask pages) override;
+  PageReader create_page_reader(BlockId block) override;
 
   // `file` holds the view of the rank's new worker, at the offsets of the shared address space.
   void attach_worker(Rank rank, FileDescriptor file);

@@ -15,7 +15,7 @@ WorkerView::WorkerView(FileDescriptor file)
 }
 
 void WorkerView::copy_preserved_pages(PageSet pages, OutdatedImages outdated_images,
-                                      std::byte* target_block) const {
+                                      std::byte* target, unsigned target_index) const {
   const BeforeImageRecord& record = *find_record(pages.block);
   const std::byte* block = get_block(pages.block);
   // The record changes a bounded number of times until the worker needs this node's next reply.
@@ -27,7 +27,7 @@ void WorkerView::copy_preserved_pages(PageSet pages, OutdatedImages outdated_ima
     const PageMask image_pages = saved_pages & ~(is_outdated ? outdated_images.pages : 0);
     for_each_page(pages.pages, [&](unsigned index) {
       const bool has_image = (image_pages & get_page_bit(index)) != 0;
-      std::memcpy(target_block + index * kPageSize,
+      std::memcpy(target + (index - target_index) * kPageSize,
                   has_image ? area_->get_slot(record.slots[index]) : block + index * kPageSize,
                   kPageSize);
     });

@@ -24,8 +24,9 @@ class WorkerView {
     PageMask pages = 0;
     uint64_t removal_count = 0;
   };
-  void copy_preserved_pages(PageSet pages, OutdatedImages outdated_images,
-                            std::byte* target_block) const;
+  // `target` is the address for the block's page `target_index`, which no page of `pages` precedes.
+  void copy_preserved_pages(PageSet pages, OutdatedImages outdated_images, std::byte* target,
+                            unsigned target_index = 0) const;
   // Frees the kernel's page tables of the view.
   void remap_file() const { mapping_.remap_chunks(); }
 
