@@ -190,6 +190,19 @@ class ContinuationTest(ResumeTestCase):
         self.expect_exact_files()
 
     @run_in_sandbox
+    def test_snapshots_send_no_checkpoint_and_replay_passes_them(self):
+        self.set_holds(3)
+        attempt = self.start_job(3, "--verbose", "--max-replay-time", "3600")
+        for step in (3, 6):
+            self.write_snapshot(attempt, step)
+        self.run_to_step(attempt, 9)
+        self.assertNotIn("freed a checkpoint", attempt.read_log())
+        attempt.kill_hosts([1])
+        self.set_holds()
+        self.expect_exit(attempt, 0, r"rank \d replays \d+ commits")
+        self.assertEqual(attempt.read_output(), self.expect_exact_files())
+
+    @run_in_sandbox
     def test_host_fails_during_stop_and_during_resume(self):
         self.set_holds(4)
         attempt = self.start_job(3)

@@ -26,6 +26,7 @@ class CheckpointTrigger {
   // Follows a checkpoint or its refusal.
   void record_attempt();
 
+  bool has_request() const { return is_due_ || request_time_; }
   bool is_due(Clock::time_point now) const;
   // Returns whether the node has waited for longer than `max_replay_time`, and for so many commits
   // that further waiting is unlikely to help.
