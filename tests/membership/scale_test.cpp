@@ -130,6 +130,37 @@ TEST(Scale, FailedLinkAndFailedHostAreResolvedAfterTheContactGrace) {
   EXPECT_THAT(cluster.get_absent_nodes(), testing::SizeIs(9));
 }
 
+// Parameter: the number of hosts, each with four nodes.
+class SilentHost : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(HostCounts, SilentHost, testing::Values(3, 8, 40));
+
+TEST_P(SilentHost, IsEvictedInOneEpochAfterOneTimeout) {
+  const uint32_t node_count = 4 * GetParam();
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Cluster cluster({.layout = create_layout(node_count, node_count, 2, 0, 4), .seed = seed});
+    cluster.start_job();
+    cluster.run_for(1s + 23ms * seed);
+    const uint32_t first = 4 * ((seed - 1) % GetParam());
+    for (uint32_t index = first; index < first + 4; ++index) cluster.destroy_node(index);
+    const Duration start_time = cluster.get_time();
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_absent_nodes().empty(); }, 2500ms));
+    record_count("eviction_ms", to_milliseconds(cluster.get_time() - start_time));
+    EXPECT_THAT(cluster.get_absent_nodes(), ElementsAre(first, first + 1, first + 2, first + 3))
+        << "seed " << seed;
+  }
+}
+
+TEST(Scale, SilentNodeOverSlowFirstContactsLeavesTheRestOfItsHostInTheJob) {
+  Cluster cluster({.layout = create_layout(160, 160, 2, 0, 4)});
+  cluster.start_job();
+  cluster.run_for(31s);
+  cluster.set_max_contact_delay(3s);
+  cluster.destroy_node(80);
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.is_settled());
+  EXPECT_THAT(cluster.get_absent_nodes(), ElementsAre(80));
+}
+
 TEST(Scale, StallsShorterThanTheTimeoutEvictNobodyAlthoughProbesHaveNoConnection) {
   Cluster cluster(create_options());
   cluster.start_job();

@@ -126,7 +126,7 @@ uint32_t FailureDetector::get_reported_link_count(NodeId node) const {
 
 void FailureDetector::handle_record() {
   std::map<NodeId, Duration> times;
-  for (const NodeId node : view_.get_ring_neighbours()) {
+  for (const NodeId node : view_.get_heartbeat_partners()) {
     const auto previous = heartbeat_times_.find(node);
     times[node] = previous != heartbeat_times_.end() ? previous->second
                                                      : view_.now - prober_.get_silence(node);
@@ -234,7 +234,7 @@ void FailureDetector::update_targets(bool needs_sample) {
   for (const auto& [node, silence] : suspects) prober_.add_target(node, limit_silence(silence));
   check_stalled_links();
   if (suspects.empty() || !prober_.has_majority()) return;
-  // A failed node may have any number of stalled links, but only two ring neighbours.
+  // A failed node may have any number of stalled links, but only a few heartbeat partners.
   if (std::any_of(heartbeat_times_.begin(), heartbeat_times_.end(),
                   [&](const auto& entry) { return suspects.contains(entry.first); })) {
     prober_.add_target(get_coordinator());
@@ -253,7 +253,7 @@ void FailureDetector::add_replica_partners(const std::map<NodeId, Duration>& sus
   }
 }
 
-// Nobody else monitors the interior of a run of failed nodes, such as the nodes of one host.
+// Nobody else monitors the interior of a run of failed nodes, such as the hosts of one rack.
 void FailureDetector::add_ring_successors() {
   size_t distance = 0;
   const std::vector<NodeId> nodes = view_.get_ring_neighbours(kMaxRingDistance);

@@ -6,11 +6,12 @@
 
 namespace tidemark::membership {
 
-// A member's observations of its peers. Normally it only exchanges heartbeats with its two ring
-// neighbours. A silent neighbour or a stalled link starts an investigation, in which it probes the
-// suspects, the nodes that share shards with them, and a sample of the members. In a large job, a
-// failed node is left to its ring neighbours. Its other peers only check their stalled links, with
-// their own ring neighbours as witnesses, and so open no connection to a running node.
+// A member's observations of its peers. Normally it only exchanges heartbeats with up to four
+// neighbours; see NodeView::get_heartbeat_partners(). A silent neighbour or a stalled link starts
+// an investigation, in which it probes the suspects, the nodes that share shards with them, and a
+// sample of the members. In a large job, a failed node is left to its ring neighbours. Its other
+// peers only check their stalled links, with their own ring neighbours as witnesses, and so open no
+// connection to a running node.
 class FailureDetector {
  public:
   FailureDetector(const NodeView& view, Prober& prober) : view_(view), prober_(prober) {}
@@ -62,7 +63,7 @@ class FailureDetector {
 
   const NodeView& view_;
   Prober& prober_;
-  // When each ring neighbour's last heartbeat arrived.
+  // When each partner's last heartbeat arrived.
   std::map<NodeId, Duration> heartbeat_times_;
   std::set<NodeId> contacted_neighbours_;
   std::map<NodeId, Duration> stalls_;

@@ -120,6 +120,25 @@ std::vector<NodeId> NodeView::get_ring_neighbours(size_t distance) const {
   return nodes;
 }
 
+std::set<NodeId> NodeView::get_heartbeat_partners() const {
+  const std::vector<NodeId> neighbours = get_ring_neighbours();
+  std::set<NodeId> nodes(neighbours.begin(), neighbours.end());
+  // By the number of earlier nodes on the same host, which no eviction changes.
+  std::vector<std::pair<uint32_t, NodeId>> ring;
+  std::vector<uint32_t> node_counts(std::ranges::max(options.layout.host_indices) + 1);
+  for (NodeId node{0}; to_index(node) < get_node_count(); node = get_next(node)) {
+    const uint32_t position = node_counts[options.layout.host_indices[to_index(node)]]++;
+    if (node == get_node() || get_incarnation(node) != 0) ring.emplace_back(position, node);
+  }
+  std::ranges::sort(ring);
+  const size_t index =
+      std::ranges::find(ring, get_node(), &std::pair<uint32_t, NodeId>::second) - ring.begin();
+  for (const size_t offset : {size_t{1}, ring.size() - 1})
+    nodes.insert(ring[(index + offset) % ring.size()].second);
+  nodes.erase(get_node());
+  return nodes;
+}
+
 std::vector<NodeId> NodeView::get_tree_neighbours() const {
   const MemberTree tree(record->configuration);
   std::vector<NodeId> nodes = tree.get_children(get_node(), kTreeFanOut);

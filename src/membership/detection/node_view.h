@@ -91,6 +91,9 @@ struct NodeView {
   // The following require `record`. Results contain neither this node nor duplicates.
   // The `distance` nearest members on each side, nearest first.
   std::vector<NodeId> get_ring_neighbours(size_t distance = 1) const;
+  // The ring neighbours, and those in a second ring that visits the hosts in turn. The nodes of a
+  // host fail together, so each needs a heartbeat partner on another one.
+  std::set<NodeId> get_heartbeat_partners() const;
   // The parent and children in a tree of all members. Requires `is_member`.
   std::vector<NodeId> get_tree_neighbours() const;
   // Up to `max_count` members, evenly spaced around the ring.

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kRequestLifetime = 350ms;
 // Monitors of simultaneous failures time out up to one heartbeat interval apart.
 constexpr Duration kTimeoutBatchingDelay = 100ms;
+// While a silent node's host has members that nobody accuses. An idle member of a large job sends
+// its heartbeats less often.
+constexpr Duration kHostBatchingDelay = 300ms;
 constexpr Duration kJoinBatchingDelay = 250ms;
 // Keeps the restart of moved ranks out of the step that a recovery has already delayed.
 constexpr Duration kMoveDelayAfterChange = 2s;
@@ -284,11 +287,25 @@ void Proposer::keep_cancelled_counts(JobRecord& record) const {
   record.cancelled_withdrawal_count = view_.record->cancelled_withdrawal_count;
 }
 
+bool Proposer::may_precede_host_failure(const Eviction& eviction) const {
+  if (eviction.cause != EvictionCause::timeout) return false;
+  const std::vector<uint32_t>& hosts = view_.options.layout.host_indices;
+  const uint32_t host = hosts.at(to_index(eviction.node));
+  if (host == hosts[to_index(view_.get_node())]) return false;
+  return std::ranges::any_of(view_.record->configuration.members, [&](const Member& member) {
+    return hosts[to_index(member.node)] == host &&
+           !has_eviction_request([&](const Eviction& other) { return other.node == member.node; });
+  });
+}
+
 bool Proposer::is_change_due() const {
   for (const auto& [origin, request] : requests_) {
     if (!request.value.failed_ranks.empty()) return true;
     for (const Eviction& eviction : request.value.evictions) {
-      if (eviction.is_exit_presumed() || view_.now - request.first_time >= kTimeoutBatchingDelay) {
+      if (eviction.is_exit_presumed()) return true;
+      const Duration age = view_.now - request.first_time;
+      if (age >= kHostBatchingDelay ||
+          (age >= kTimeoutBatchingDelay && !may_precede_host_failure(eviction))) {
         return true;
       }
     }

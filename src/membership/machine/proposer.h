@@ -40,6 +40,8 @@ class Proposer {
   void remove_expired_requests();
   // Returns the job's result if the requests together report the exit of every copy of a shard.
   std::optional<JobResult> find_loss_result() const;
+  // Whether `eviction` is of a silent node whose host has members that no request names yet.
+  bool may_precede_host_failure(const Eviction& eviction) const;
   bool is_change_due() const;
   void add_evictions(MembershipChange& change, std::vector<std::string>& reasons) const;
   JobRecord plan_suspension_record(const std::vector<NodeId>& suspects) const;
