@@ -51,6 +51,11 @@ void File::append_bytes(std::span<const std::byte> source) const {
   write_bytes(descriptor_.get(), source, path_);
 }
 
+void File::write_at(uint64_t offset, std::span<const std::byte> source) const {
+  check_system_call(::lseek(descriptor_.get(), static_cast<off_t>(offset), SEEK_SET), path_);
+  append_bytes(source);
+}
+
 void File::sync_to_disk() const { check_system_call(::fsync(descriptor_.get()), path_); }
 
 }  // namespace tidemark

@@ -27,6 +27,7 @@ class File {
   uint64_t get_size() const;
   void read_bytes(uint64_t offset, std::span<std::byte> target) const;
   void append_bytes(std::span<const std::byte> source) const;
+  void write_at(uint64_t offset, std::span<const std::byte> source) const;
   void sync_to_disk() const;
 
  private:

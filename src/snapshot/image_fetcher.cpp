@@ -82,11 +82,13 @@ void ImageFetcher::copy_files(uint64_t id, std::vector<PartDescription> files,
   const NodeId source = members[member_index].node;
   if (source == self_) return copy_files(id, std::move(files), member_index + 1);
   const CopyRequest request{files.back(), source, /*is_for_resume=*/true};
-  copy_part(calls_, disk_thread_, directory_, request, [=, this](const PeerReply& reply) mutable {
-    if (!std::get<CopyReply>(reply).error.empty()) return copy_files(id, files, member_index + 1);
+  const auto handle_reply = [=, this](const PeerReply& reply) mutable {
+    if (!std::get<CopyErrors>(reply).errors.empty()) return copy_files(id, files, member_index + 1);
     files.pop_back();
     copy_files(id, files, 0);
-  });
+  };
+  copy_parts_in_turn(calls_, disk_thread_, calls_.get_epoch(), directory_, {request},
+                     /*is_urgent=*/true, handle_reply);
 }
 
 void ImageFetcher::finish_fetch(uint64_t id) { fetches_.extract(id).mapped().on_finished(); }

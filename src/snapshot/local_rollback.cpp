@@ -86,16 +86,12 @@ void LocalRollback::call_nodes(std::vector<NodeId> nodes, const PeerRequest& req
   if (nodes.empty()) return on_last_reply();
   // A plan holds only while no other disk's rollback changes its files.
   const size_t call_count = request_.has_other_journals ? 1 : nodes.size();
-  const auto later_nodes =
-      std::make_shared<std::vector<NodeId>>(nodes.begin() + call_count, nodes.end());
-  const auto open_count = std::make_shared<size_t>(call_count);
-  const auto shared_request = std::make_shared<PeerRequest>(request);
-  for (const NodeId node : std::span(nodes).first(call_count)) {
-    calls_.call_node<Reply>(node, request, [=, this](const Reply& reply) {
-      on_reply(reply);
-      if (--*open_count == 0) call_nodes(*later_nodes, *shared_request, on_reply, on_last_reply);
-    });
-  }
+  const std::vector<NodeId> later_nodes(nodes.begin() + call_count, nodes.end());
+  nodes.resize(call_count);
+  calls_.call_nodes<Reply>(nodes, request, [=, this](const std::map<NodeId, Reply>& replies) {
+    for (const auto& [node, reply] : replies) on_reply(reply);
+    call_nodes(later_nodes, request, on_reply, on_last_reply);
+  });
 }
 
 void LocalRollback::plan_rollbacks() {

@@ -49,17 +49,19 @@ Publication begin_publication(NodeId self, const OwnedDirectory& directory, Mani
                               const std::vector<std::string>& descriptions) {
   std::string error;
   ImageSet images;
+  std::map<uint32_t, PartDescription> parts_by_node;
   for (const std::string& description : descriptions) {
     const auto json = nlohmann::json::parse(description);
     if (json.is_string()) {
       error = json;
     } else {
-      manifest.parts.push_back(json);
+      parts_by_node[json.at("node")] = json;
       if (!json.contains("image_set")) continue;
       images.merge_images(decode_image_set(json.at("image_set")));
       if (error.empty()) error = json.at("image_error");
     }
   }
+  for (const auto& [node, part] : parts_by_node) manifest.parts.push_back(part);
   add_state_of_cuts(manifest.header, images);
   manifest.predecessor_checksum = directory.predecessor_checksum;
   manifest.is_directory_shared = count_remote_parts(directory.path, manifest) == 0;

@@ -6,11 +6,21 @@
 
 namespace tidemark {
 
+void PageLoader::request_plan(PeerCalls::ReplyHandler on_plan) {
+  if (!plan_.manifest_name.empty()) return on_plan(plan_);
+  plan_waiters_.push_back(std::move(on_plan));
+  if (plan_waiters_.size() != 1) return;
+  calls_.call_node<ResumePlan>(parent_, PlanRequest{}, [this](ResumePlan plan) {
+    plan_ = std::move(plan);
+    for (const auto& waiter : std::exchange(plan_waiters_, {})) waiter(plan_);
+  });
+}
+
 void PageLoader::load_pages(const std::vector<PageSet>& pages,
                             const std::function<void()>& on_loaded) {
   if (!header_) {
-    return calls_.call_node<ResumePlan>(coordinator_, PlanRequest{}, [=, this](ResumePlan plan) {
-      accept_plan(std::move(plan));
+    return request_plan([=, this](const PeerReply& /*plan*/) {
+      accept_plan();
       load_pages(pages, on_loaded);
     });
   }
@@ -27,8 +37,7 @@ void PageLoader::load_pages(const std::vector<PageSet>& pages,
   if (open_request_count_ == 0) on_loaded();
 }
 
-void PageLoader::accept_plan(ResumePlan plan) {
-  plan_ = std::move(plan);
+void PageLoader::accept_plan() {
   const Manifest manifest = decode_manifest(plan_.manifest_text);
   const SnapshotFileName name = parse_file_name(plan_.manifest_name).value();
   resume_point_.record_generation(

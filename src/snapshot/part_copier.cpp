@@ -9,78 +9,117 @@
 namespace tidemark {
 namespace {
 
-constexpr uint64_t kChunkSizeBytes = uint64_t{2} << 20;
+constexpr uint64_t kChunkSizeBytes = uint64_t{256} << 10;
+// The chunks that are on the link or on their way to the disk. Each round trip of the job's steps
+// waits behind them; see journal/decisions/snapshot-traffic.md.
+constexpr size_t kWindowChunkCount = 2;
+constexpr size_t kUrgentWindowChunkCount = 16;
 
-// One chunk is on the link or on its way to the disk at a time, so the job's own messages pass.
-class PartCopy : public std::enable_shared_from_this<PartCopy> {
+// The temporary file of one copy. Only the disk thread accesses it.
+class PartialCopy {
  public:
-  PartCopy(PeerCalls& calls, DiskThread& disk_thread, std::filesystem::path directory,
-           const CopyRequest& request, PeerCalls::ReplyHandler send_reply)
-      : calls_(calls),
-        disk_thread_(disk_thread),
-        epoch_(calls.get_epoch()),
-        directory_(std::move(directory)),
-        request_(request),
-        temporary_name_(format_file_name(
-            generate_file_name(parse_file_name(request.part.file_name).value().barrier_count,
-                               SnapshotFileKind::temporary))),
-        send_reply_(std::move(send_reply)) {}
+  PartialCopy(std::filesystem::path directory, PartDescription part)
+      : directory_(std::move(directory)), part_(std::move(part)) {}
+  PartialCopy(const PartialCopy&) = delete;
 
-  void request_chunk() {
-    calls_.call_node<ChunkReply>(
-        request_.source,
-        ChunkRequest{request_.part.file_name, offset_,
-                     std::min(kChunkSizeBytes, request_.part.size_bytes - offset_),
-                     request_.is_for_resume},
-        [self = shared_from_this()](const ChunkReply& reply) { self->handle_chunk(reply); });
+  // Chunks arrive in any order. Returns the first error of this copy, or an empty string.
+  std::string store_chunk(uint64_t offset, const ChunkReply& reply) {
+    if (!error_.empty()) return error_;
+    try {
+      if (!reply.error.empty()) throw std::runtime_error(reply.error);
+      const File file(directory_ / temporary_name_,
+                      O_WRONLY | (stored_bytes_ == 0 ? O_CREAT | O_EXCL : 0));
+      file.write_at(offset, reply.bytes.get_view());
+      stored_bytes_ += reply.bytes.size();
+      if (stored_bytes_ == part_.size_bytes) publish_copy(file);
+    } catch (const std::exception& error) {
+      ::unlink((directory_ / temporary_name_).c_str());
+      error_ = error.what();
+    }
+    return error_;
   }
 
  private:
-  void handle_chunk(const ChunkReply& reply) {
-    disk_thread_.post_task_with_continuation([self = shared_from_this(), reply] {
-      return [self, error = self->store_chunk(reply)] {
-        if (self->calls_.get_epoch() != self->epoch_) return;
-        if (error.empty() && self->offset_ < self->request_.part.size_bytes)
-          return self->request_chunk();
-        self->send_reply_(CopyReply{error});
-      };
-    });
-  }
-
-  // On the disk thread. Returns the error.
-  std::string store_chunk(const ChunkReply& reply) try {
-    if (!reply.error.empty()) throw std::runtime_error(reply.error);
-    const File file(directory_ / temporary_name_,
-                    O_WRONLY | O_APPEND | (offset_ == 0 ? O_CREAT | O_EXCL : 0));
-    file.append_bytes(reply.bytes.get_view());
-    offset_ += reply.bytes.size();
-    if (offset_ < request_.part.size_bytes) return {};
-    spdlog::debug("synchronizing a copy of {}", request_.part.file_name);
+  void publish_copy(const File& file) const {
+    spdlog::debug("synchronizing a copy of {}", part_.file_name);
     file.sync_to_disk();
-    PartDescription copy = request_.part;
+    PartDescription copy = part_;
     copy.file_name = temporary_name_;
-    if (parse_file_name(request_.part.file_name).value().kind == SnapshotFileKind::image) {
+    if (name_.kind == SnapshotFileKind::image) {
       open_image_file(directory_, {copy.file_name, copy.size_bytes, copy.index_checksum});
     } else {
       Part(directory_, copy).verify_pages();
     }
-    std::filesystem::rename(directory_ / temporary_name_, directory_ / request_.part.file_name);
+    std::filesystem::rename(directory_ / temporary_name_, directory_ / part_.file_name);
     sync_directory(directory_);
-    spdlog::debug("copied {} from node {}", request_.part.file_name, to_index(request_.source));
-    return {};
-  } catch (const std::exception& error) {
-    ::unlink((directory_ / temporary_name_).c_str());
-    return error.what();
+    spdlog::debug("copied {}", part_.file_name);
   }
 
-  PeerCalls& calls_;
-  DiskThread& disk_thread_;
-  const Epoch epoch_;
   const std::filesystem::path directory_;
-  const CopyRequest request_;
-  const std::string temporary_name_;
-  const PeerCalls::ReplyHandler send_reply_;
-  uint64_t offset_ = 0;
+  const PartDescription part_;
+  const SnapshotFileName name_ = parse_file_name(part_.file_name).value();
+  const std::string temporary_name_ =
+      format_file_name(generate_file_name(name_.barrier_count, SnapshotFileKind::temporary));
+  uint64_t stored_bytes_ = 0;
+  std::string error_;
+};
+
+// All copies share one window.
+struct CopyQueue : std::enable_shared_from_this<CopyQueue> {
+  CopyQueue(PeerCalls& calls, DiskThread& disk_thread) : calls(calls), disk_thread(disk_thread) {}
+
+  void fill_window() {
+    while (index < copies.size() && open_chunk_count < window_chunk_count) {
+      const CopyRequest& request = copies[index];
+      if (offset == request.part.size_bytes || result.errors.contains(request.part.file_name)) {
+        ++index;
+        offset = 0;
+      } else if (calls.get_epoch() != epoch) {
+        // The source need not be a member of another epoch.
+        result.errors[request.part.file_name] = "the epoch has ended";
+      } else {
+        request_chunk(request);
+      }
+    }
+    if (open_chunk_count == 0) send_reply(result);
+  }
+
+  void request_chunk(const CopyRequest& request) {
+    if (offset == 0) copy = std::make_shared<PartialCopy>(directory, request.part);
+    const ChunkRequest chunk{request.part.file_name, offset,
+                             std::min(kChunkSizeBytes, request.part.size_bytes - offset),
+                             request.is_for_resume};
+    offset += chunk.size_bytes;
+    ++open_chunk_count;
+    calls.call_node<ChunkReply>(
+        request.source, chunk, [self = shared_from_this(), copy = copy, chunk](ChunkReply reply) {
+          self->disk_thread.post_task_with_continuation([=, reply = std::move(reply)] {
+            return std::bind_front(&CopyQueue::finish_chunk, self, chunk.file_name,
+                                   copy->store_chunk(chunk.offset, reply));
+          });
+        });
+  }
+
+  void finish_chunk(const std::string& file_name, const std::string& error) {
+    if (calls.get_epoch() != epoch) return;
+    if (!error.empty()) result.errors[file_name] = error;
+    --open_chunk_count;
+    fill_window();
+  }
+
+  PeerCalls& calls;
+  DiskThread& disk_thread;
+  Epoch epoch{};
+  std::filesystem::path directory;
+  std::vector<CopyRequest> copies;
+  size_t window_chunk_count = 0;
+  PeerCalls::ReplyHandler send_reply;
+  // These three describe the next chunk to request.
+  size_t index = 0;
+  uint64_t offset = 0;
+  std::shared_ptr<PartialCopy> copy;
+  size_t open_chunk_count = 0;
+  CopyErrors result;
 };
 
 }  // namespace
@@ -99,10 +138,16 @@ ChunkReply read_part_chunk(const std::filesystem::path& directory,
   return {{}, error.what()};
 }
 
-void copy_part(PeerCalls& calls, DiskThread& disk_thread, const std::filesystem::path& directory,
-               const CopyRequest& request, PeerCalls::ReplyHandler send_reply) {
-  std::make_shared<PartCopy>(calls, disk_thread, directory, request, std::move(send_reply))
-      ->request_chunk();
+void copy_parts_in_turn(PeerCalls& calls, DiskThread& disk_thread, Epoch epoch,
+                        const std::filesystem::path& directory, std::vector<CopyRequest> copies,
+                        bool is_urgent, PeerCalls::ReplyHandler send_reply) {
+  const auto queue = std::make_shared<CopyQueue>(calls, disk_thread);
+  queue->epoch = epoch;
+  queue->directory = directory;
+  queue->copies = std::move(copies);
+  queue->window_chunk_count = is_urgent ? kUrgentWindowChunkCount : kWindowChunkCount;
+  queue->send_reply = std::move(send_reply);
+  queue->fill_window();
 }
 
 }  // namespace tidemark

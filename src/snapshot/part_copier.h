@@ -10,9 +10,11 @@ PartDescription describe_image_copy(const ImageFileDescription& file);
 // Answers a ChunkRequest from `directory`. It blocks, and returns errors in the reply.
 ChunkReply read_part_chunk(const std::filesystem::path& directory, const ChunkRequest& request);
 
-// Answers a CopyRequest: fetches the part into `directory`, verifies it, and makes it durable. The
-// end of the epoch abandons the copy without a reply.
-void copy_part(PeerCalls& calls, DiskThread& disk_thread, const std::filesystem::path& directory,
-               const CopyRequest& request, PeerCalls::ReplyHandler send_reply);
+// Fetches each of `copies` into `directory`, verifies it, and makes it durable. `send_reply` gets
+// CopyErrors. Unless the job waits for them (`is_urgent`), the copies leave room on the link for
+// its messages. The end of `epoch` abandons them, perhaps without a reply.
+void copy_parts_in_turn(PeerCalls& calls, DiskThread& disk_thread, Epoch epoch,
+                        const std::filesystem::path& directory, std::vector<CopyRequest> copies,
+                        bool is_urgent, PeerCalls::ReplyHandler send_reply);
 
 }  // namespace tidemark

@@ -9,13 +9,23 @@ namespace {
 
 constexpr uint64_t kDatagramCallId = 0;
 
+void check_replies(const std::map<NodeId, PeerReply>& replies) {
+  for (const auto& [node, reply] : replies) {
+    if (const auto* error = std::get_if<PeerError>(&reply))
+      throw std::runtime_error(fmt::format("node {}: {}", to_index(node), error->message));
+  }
+}
+
 }  // namespace
 
 struct PeerCalls::Frame {
   Epoch epoch{};
   uint64_t call_id = 0;
   std::variant<PeerRequest, PeerReply> contents;
-  TIDEMARK_FIELDS(epoch, call_id, contents)
+  // The receiver of a request relays it to these, and adds their replies to its own.
+  std::vector<Member> relay_targets;
+  Replies relayed_replies;
+  TIDEMARK_FIELDS(epoch, call_id, contents, relay_targets, relayed_replies)
 };
 
 PeerCalls::PeerCalls(Transport& transport, Handlers handlers)
@@ -33,13 +43,34 @@ void PeerCalls::handle_configuration(const Configuration& configuration) {
   epoch_ = configuration.epoch;
   job_id_ = configuration.job_id;
   members_ = configuration.members;
-  open_calls_.clear();
+  std::erase_if(open_calls_, [&](const auto& entry) { return entry.second.epoch < epoch_; });
 }
 
-void PeerCalls::send_request(NodeId node, PeerRequest request, ReplyHandler on_reply) {
-  const Member& member = *std::lower_bound(members_.begin(), members_.end(), Member{node, 0});
-  open_calls_[++call_count_] = std::move(on_reply);
-  send_frame({node, member.incarnation}, {epoch_, call_count_, std::move(request)});
+const Member& PeerCalls::get_member(NodeId node) const {
+  return *std::lower_bound(members_.begin(), members_.end(), Member{node, 0});
+}
+
+void PeerCalls::send_to_groups(Epoch epoch, std::span<const Member> members,
+                               const PeerRequest& request, bool is_origin,
+                               const std::function<void(Replies)>& on_replies) {
+  if (members.empty()) return on_replies({});
+  const size_t group_size = (members.size() + kFanOut - 1) / kFanOut;
+  const auto total = std::make_shared<Replies>();
+  for (size_t index = 0; index < members.size(); index += group_size) {
+    const Member& head = members[index];
+    const auto targets =
+        members.subspan(index + 1, std::min(group_size, members.size() - index) - 1);
+    const auto add_replies = [=, node = head.node, count = members.size()](PeerReply reply,
+                                                                           Replies replies) {
+      replies.emplace(node, std::move(reply));
+      if (is_origin) check_replies(replies);
+      total->merge(replies);
+      if (total->size() == count) on_replies(std::move(*total));
+    };
+    open_calls_[++call_count_] = {epoch, add_replies};
+    send_frame({head.node, head.incarnation},
+               {epoch, call_count_, request, {targets.begin(), targets.end()}});
+  }
 }
 
 void PeerCalls::send_datagram(NodeId node, PeerRequest request, ReplyHandler on_reply) {
@@ -63,21 +94,32 @@ void PeerCalls::handle_frame(Peer source, Bytes message) {
     throw std::runtime_error(
         fmt::format("node {} sent a message that cannot be decoded", to_index(source.node)));
   }
-  if (auto* request = std::get_if<PeerRequest>(&frame->contents)) {
-    return handlers_.on_request(frame->epoch, std::move(*request),
-                                [this, source, call_id = frame->call_id](PeerReply reply) {
-                                  send_frame(source, {epoch_, call_id, std::move(reply)});
-                                });
-  }
-  if (frame->call_id == kDatagramCallId && datagram_handler_)
-    return datagram_handler_(std::get<PeerReply>(std::move(frame->contents)));
-  const auto call = open_calls_.extract(frame->call_id);
-  if (call.empty()) return;
+  if (std::holds_alternative<PeerRequest>(frame->contents))
+    return handle_request(source, std::move(*frame));
   auto& reply = std::get<PeerReply>(frame->contents);
-  if (const auto* error = std::get_if<PeerError>(&reply)) {
-    throw std::runtime_error(fmt::format("node {}: {}", to_index(source.node), error->message));
-  }
-  call.mapped()(std::move(reply));
+  if (frame->call_id == kDatagramCallId && datagram_handler_)
+    return datagram_handler_(std::move(reply));
+  if (const auto call = open_calls_.extract(frame->call_id))
+    call.mapped().on_reply(std::move(reply), std::move(frame->relayed_replies));
+}
+
+void PeerCalls::handle_request(Peer source, Frame frame) {
+  // This node's own reply and those of its targets arrive in either order.
+  const auto response = std::make_shared<Frame>(Frame{.call_id = frame.call_id});
+  const auto finish_part = [this, source, response, open_count = std::make_shared<int>(2)] {
+    response->epoch = epoch_;
+    if (--*open_count == 0) send_frame(source, *response);
+  };
+  auto& request = std::get<PeerRequest>(frame.contents);
+  send_to_groups(frame.epoch, frame.relay_targets, request, /*is_origin=*/false,
+                 [=](Replies replies) {
+                   response->relayed_replies = std::move(replies);
+                   finish_part();
+                 });
+  handlers_.on_request(frame.epoch, std::move(request), [=](PeerReply reply) {
+    response->contents = std::move(reply);
+    finish_part();
+  });
 }
 
 }  // namespace tidemark

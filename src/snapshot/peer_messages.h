@@ -35,7 +35,7 @@ struct PartList {
   TIDEMARK_FIELDS(blocks, damage)
 };
 
-// To the coordinator. Reply: ResumePlan.
+// To a node's parent, which passes it on towards the coordinator. Reply: ResumePlan.
 struct PlanRequest {
   TIDEMARK_FIELDS()
 };
@@ -96,8 +96,7 @@ struct Inventory {
   TIDEMARK_FIELDS(generations, intact_parts, error, generations_with_images)
 };
 
-// From the coordinator, to a node whose directory has the manifest but not `part`. Reply:
-// CopyReply.
+// For a node whose directory has the manifest but not `part`.
 struct CopyRequest {
   PartDescription part;
   NodeId source{};
@@ -110,6 +109,20 @@ struct CopyReply {
   // It is empty if the copy is durable.
   std::string error;
   TIDEMARK_FIELDS(error)
+};
+
+// From the coordinator to the nodes in `copies`. Each makes its own. Reply: CopyErrors.
+struct CopyPlan {
+  std::map<NodeId, std::vector<CopyRequest>> copies;
+  // The job waits for them.
+  bool is_urgent = false;
+  TIDEMARK_FIELDS(copies, is_urgent)
+};
+
+// By file name. The other copies are durable.
+struct CopyErrors {
+  std::map<std::string, std::string> errors;
+  TIDEMARK_FIELDS(errors)
 };
 
 // For a file in the --snapshot-directory. Reply: ChunkReply.
@@ -246,10 +259,10 @@ struct PeerError {
 
 using PeerRequest =
     std::variant<ManifestQuery, PartQuery, PlanRequest, ImageRequest, PublishRequest,
-                 SnapshotResult, StopCancellation, CopyRequest, ChunkRequest, DiskQuery,
+                 SnapshotResult, StopCancellation, CopyPlan, ChunkRequest, DiskQuery,
                  RollbackRequest, MarkRequest, MarkRemoval, FileQuery, DrainQuery>;
-using PeerReply =
-    std::variant<ManifestList, PartList, ResumePlan, ImageReply, Inventory, Acknowledgement,
-                 PeerError, CopyReply, ChunkReply, DiskSurvey, RollbackReply, FileList, DrainReply>;
+using PeerReply = std::variant<ManifestList, PartList, ResumePlan, ImageReply, Inventory,
+                               Acknowledgement, PeerError, CopyReply, ChunkReply, DiskSurvey,
+                               RollbackReply, FileList, DrainReply, CopyErrors>;
 
 }  // namespace tidemark

@@ -36,7 +36,8 @@ PublishRequest Publication::build_request() const {
 }
 
 void Publication::add_inventory(NodeId node, const Inventory& inventory) {
-  node_parts_[node] = inventory.intact_parts;
+  nodes_.insert(node);
+  for (const std::string& name : inventory.intact_parts) holders_[name].insert(node);
   total_.generations.insert(inventory.generations.begin(), inventory.generations.end());
   total_.intact_parts.insert(inventory.intact_parts.begin(), inventory.intact_parts.end());
   total_.generations_with_images.insert(inventory.generations_with_images.begin(),
@@ -55,18 +56,19 @@ std::vector<std::string> Publication::list_missing_parts(const std::string& mani
   return names;
 }
 
-std::multimap<NodeId, CopyRequest> Publication::plan_copies() const {
-  std::multimap<NodeId, CopyRequest> copies;
-  if (!get_outcome().error.empty()) return copies;
+CopyPlan Publication::plan_copies() const {
+  CopyPlan plan{.is_urgent = stops_job_};
+  if (!get_outcome().error.empty()) return plan;
   for (const PartDescription& part : parts_) {
-    const auto has_part = [&](const auto& entry) { return entry.second.contains(part.file_name); };
-    const auto source = std::ranges::find_if(node_parts_, has_part);
-    auto target = std::find_if_not(source, node_parts_.end(), has_part);
-    if (target == node_parts_.end()) target = std::ranges::find_if_not(node_parts_, has_part);
-    if (part.size_bytes != 0 && target != node_parts_.end())
-      copies.emplace(target->first, CopyRequest{part, source->first});
+    if (part.size_bytes == 0) continue;
+    const std::set<NodeId>& holders = holders_.at(part.file_name);
+    const auto has_part = [&](NodeId node) { return holders.contains(node); };
+    const NodeId source = *holders.begin();
+    auto target = std::find_if_not(nodes_.find(source), nodes_.end(), has_part);
+    if (target == nodes_.end()) target = std::ranges::find_if_not(nodes_, has_part);
+    if (target != nodes_.end()) plan.copies[*target].push_back({part, source});
   }
-  return copies;
+  return plan;
 }
 
 SnapshotOutcome Publication::get_outcome() const {

@@ -29,7 +29,7 @@ class Publication {
   bool lacks_parts() const { return !list_missing_parts(manifest_name_).empty(); }
 
   // Requires the inventories of all members. Gives each part a copy on the next node that lacks it.
-  std::multimap<NodeId, CopyRequest> plan_copies() const;
+  CopyPlan plan_copies() const;
 
   // These four require the inventories of all members, unless no part is lacking.
   SnapshotOutcome get_outcome() const;
@@ -56,8 +56,9 @@ class Publication {
   Inventory total_;
   // With the files of the images, unless the directory is shared.
   std::vector<PartDescription> parts_;
-  // The intact parts in each node's directory.
-  std::map<NodeId, std::set<std::string>> node_parts_;
+  std::set<NodeId> nodes_;
+  // By file name: the nodes whose directories have the part intact.
+  std::map<std::string, std::set<NodeId>> holders_;
   // The number of parts that the coordinator's directory lacks.
   std::optional<size_t> remote_part_count_;
 };

@@ -64,32 +64,26 @@ void ResumePlanner::try_newest_generation() {
 void ResumePlanner::query_assigned_parts() {
   const std::vector<Member>& members = calls_.get_members();
   std::map<NodeId, PartQuery> queries;
-  size_t index = 0;
-  for (const PartDescription& part : list_missing_parts().parts) {
-    queries[members[index++ % members.size()].node].parts.push_back(part);
+  for (size_t index = 0; index < manifest_.parts.size(); ++index) {
+    const PartDescription& part = manifest_.parts[index];
+    if (part.size_bytes != 0) queries[members[index % members.size()].node].parts.push_back(part);
   }
   if (queries.empty()) return finish_generation();
   open_query_count_ = queries.size();
   for (const auto& [node, query] : queries) {
-    query_parts(node, query, [this] { query_missing_parts(); });
+    calls_.call_node<PartList>(node, query, [this, node = node](const PartList& list) {
+      add_parts(node, list);
+      if (--open_query_count_ == 0) query_missing_parts();
+    });
   }
 }
 
 void ResumePlanner::query_missing_parts() {
   const PartQuery query = list_missing_parts();
   if (query.parts.empty()) return finish_generation();
-  const std::vector<Member>& members = calls_.get_members();
-  open_query_count_ = members.size();
-  for (const Member& member : members) {
-    query_parts(member.node, query, [this] { finish_generation(); });
-  }
-}
-
-void ResumePlanner::query_parts(NodeId node, const PartQuery& query,
-                                const std::function<void()>& on_last_reply) {
-  calls_.call_node<PartList>(node, query, [this, node, on_last_reply](const PartList& list) {
-    add_parts(node, list);
-    if (--open_query_count_ == 0) on_last_reply();
+  calls_.call_all<PartList>(query, [this](const std::map<NodeId, PartList>& lists) {
+    for (const auto& [node, list] : lists) add_parts(node, list);
+    finish_generation();
   });
 }
 

@@ -45,10 +45,10 @@ class ResumePlanner {
   void remove_foreign_candidates();
   void try_newest_generation();
   // Divides the parts among the members, so that they verify a shared directory once, in parallel.
+  // The manifest lists them by node, so the same hosts get those of their own disks.
   void query_assigned_parts();
   // Asks all members for the parts that the assigned one lacks.
   void query_missing_parts();
-  void query_parts(NodeId node, const PartQuery& query, const std::function<void()>& on_last_reply);
   void add_parts(NodeId node, const PartList& list);
   PartQuery list_missing_parts() const;
   void finish_generation();

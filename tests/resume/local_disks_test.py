@@ -65,6 +65,12 @@ class LocalDisksTest(ResumeTestCase):
         self.expect_exact_files()
 
     @run_in_sandbox
+    def test_stop_on_so_many_hosts_that_they_relay_requests(self):
+        hosts = self.stop_on_hosts(11)
+        self.expect_exit(self.resume_on_hosts(hosts[:0:-1]), 0, "continuing 4 processes")
+        self.expect_exact_files()
+
+    @run_in_sandbox
     def test_damaged_images_are_taken_from_their_copies(self):
         hosts = self.stop_on_hosts()
         for path in get_disk_path(hosts[0]).glob("*.image"):
