@@ -27,7 +27,10 @@ class CheckpointTransfer : public testing::Test {
             });
           });
       ON_CALL(host, send_reply).WillByDefault([&test](Rank, const WorkerReply& reply) {
-        test.commit_count_ += std::holds_alternative<Committed>(reply) ? 1 : 0;
+        const auto* committed = std::get_if<Committed>(&reply);
+        if (committed == nullptr) return;
+        ++test.commit_count_;
+        test.demand_count_ += committed->is_checkpoint_due ? 1 : 0;
       });
     }
 
@@ -89,6 +92,7 @@ class CheckpointTransfer : public testing::Test {
   std::deque<Action> parts_;
   std::deque<Node> nodes_;
   unsigned commit_count_ = 0;
+  unsigned demand_count_ = 0;
 };
 
 TEST_F(CheckpointTransfer, OnlyTheFirstCheckpointDelaysACommit) {
@@ -103,6 +107,16 @@ TEST_F(CheckpointTransfer, OnlyTheFirstCheckpointDelaysACommit) {
   EXPECT_EQ(count_checkpoints(kRanks[0]), 1);
   deliver_parts();
   EXPECT_EQ(count_checkpoints(kRanks[0]), 2);
+}
+
+TEST_F(CheckpointTransfer, ImageOfASnapshotIsNotSentAndAnswersNoDemand) {
+  deliver_parts();
+  nodes_[0].protocol.request_checkpoint(kRanks[0]);
+  send_requests(CheckpointRequest{.size_bytes = 1000, .is_only_for_snapshot = true});
+  EXPECT_TRUE(parts_.empty());
+  send_requests(CommitRequest{CommitKind::barrier});
+  EXPECT_EQ(demand_count_, 1);
+  EXPECT_EQ(count_checkpoints(kRanks[0]), 1);
 }
 
 TEST_F(CheckpointTransfer, PartsOfAnExitedRankLeaveTheWindow) {
