@@ -12,7 +12,7 @@ any short job.
 
 That missed the changes of a wrapper, and those of a setup that had not ended (`slurm_second_start_repeats_wrapper_output`, from reading). Both already wait for a
 `SetupEffectRequest`, so the node now creates the file in `TIDEMARK_SETUP_MARK`, which the script names, before it passes that request on. A mark in the undo journal was rejected: every
-job with a snapshot directory would have waited for it, and a restartable program has no journal.
+job with a snapshot directory would have waited for it, and a restartable program has no journal. The node's mark replaces the one that `tdm_init_worker` made for the setup.
 
 **Cost.** One snapshot, undo records from then on, and one mark for each rank that changes a file earlier. A job with a wrapper, with Python or with a setup that prints
 is no longer started again if it is requeued before its first snapshot, even if it has changed no file.

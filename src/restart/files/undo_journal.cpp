@@ -230,13 +230,9 @@ bool has_undo_journal() {
 void configure_undo_journal(const UndoJournalOptions& options) {
   const uint64_t arrival_count = undo_journal != nullptr ? undo_journal->get_arrival_count() : 0;
   set_undo_directory(options.directory);
-  const bool has_setup_outputs = undo_journal == nullptr && has_used_outputs();
   undo_journal == nullptr ? add_open_files() : load_kept_directories(options.directory);
   // A suspended thread may still refer to the previous object.
   undo_journal = new UndoJournal(options, arrival_count);
-  if (has_setup_outputs && *options.generation == 0)
-    undo_journal->mark_incomplete(
-        FixedMessage("the program changed a file before tdm_init_worker"));
 }
 
 void record_barrier_arrival() {

@@ -77,15 +77,6 @@ void add_used_path(int directory, const char* path, FileUse use) {
   });
 }
 
-bool has_used_outputs() {
-  bool has_output = false;
-  access_used_paths([&](const UsedPaths& paths) {
-    for (const auto& [path, use] : paths.uses)
-      has_output |= use != FileUse::input && !is_within_directory(path, "/dev");
-  });
-  return has_output;
-}
-
 void add_open_files() {
   for (const int descriptor : list_application_descriptors()) {
     if (!S_ISREG(get_descriptor_status(descriptor).status.st_mode)) continue;

@@ -14,8 +14,6 @@ bool is_exempt_path(const std::string& path);
 
 // `path` is relative to the descriptor `directory`. If it is empty, that descriptor is the file's.
 void add_used_path(int directory, const char* path, FileUse use);
-// Whether the program has opened a path outside /dev for writing, or has changed one.
-bool has_used_outputs();
 // Adds the files that the program has open.
 void add_open_files();
 // Follows a successful call, live or replayed.
