@@ -1,6 +1,6 @@
 # Preconditions that were known only from reading
 
-A model wrote a script and a control for each that can give a wrong result or lose data. All three stay open, and their `FINDING.md` files have the causes.
+A model wrote a script and a control for each that can give a wrong result or lose data. The second is [fixed](store-into-installed-library.md), and the `FINDING.md` files of the others have their causes.
 
 | Precondition | Finding | Result |
 |---|---|---|

@@ -49,8 +49,8 @@ Before Linux 6.13 `mremap` is said to keep the bits of a mapping that it unregis
 ## What failed or was rejected
 
 - **A file's status as the version of every private mapping** was unsound. A store through another process's shared mapping changes the timestamps only if the
-  page was clean, and a file server whose clock lags makes a recent change look old. Now only the installation's libraries have a version, since all
-  replays take the installation for constant; other mappings are hashed. A Python environment that belongs to the user thereby loses a part of the first gain above.
+  page was clean, and a file server whose clock lags makes a recent change look old. Keeping it for the installation's libraries had the same flaw
+  ([the bug](../bugs/store-into-installed-library.md)), so all mapped files are hashed, and a part of the first gain above is lost.
   A read lease could prove that a file has no writer, but needs the file's owner, and a concurrent `open` would signal the program.
 - **Write protection for all private memory** (6275eb6e) changed undisturbed programs. I had guessed that none depends on the merging of mappings. The tester's fuzzer
   replaced a part of a mapping and resized the whole with `mremap`, which failed with `EFAULT`. Unregistering then does not help, because the parts have

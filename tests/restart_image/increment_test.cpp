@@ -23,8 +23,7 @@ class IncrementTest : public testing::TestWithParam<bool> {
           save_memory(file_.get(), {}, shared_range_,
                       {.hashes = &hashes_,
                        .is_increment = end_offset_ != 0,
-                       .write_monitor = GetParam() ? &monitor_ : nullptr,
-                       .is_constant_file = is_constant_file_});
+                       .write_monitor = GetParam() ? &monitor_ : nullptr});
       ASSERT_STREQ(result.error.data(), "");
       end_offset_ += result.size_bytes;
     }
@@ -69,7 +68,6 @@ class IncrementTest : public testing::TestWithParam<bool> {
   WriteMonitor monitor_;
   AddressRange shared_range_;
   uint64_t end_offset_ = 0;
-  bool (*is_constant_file_)(std::string_view) = [](std::string_view) { return true; };
 };
 
 TEST_P(IncrementTest, HasEachKindOfWriteToAStablePage) {
@@ -129,8 +127,6 @@ TEST_P(IncrementTest, HasEachChangeOfAMappedFile) {
   const FileDescriptor file(::mkstemp(path.data()));
   for (const int value : {1, 2})
     ASSERT_EQ(::write(file.get(), map_filled_memory(value).data(), kSize), kSize);
-  // Images hash the pages of a file that has changed within 3 s.
-  std::this_thread::sleep_for(std::chrono::seconds(4));
   const Mapping memory(kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE, file.get());
   save_images(2);
   *memory.data() = std::byte{3};
@@ -146,9 +142,6 @@ TEST_P(IncrementTest, HasEachChangeOfAMappedFile) {
 }
 
 TEST_P(IncrementTest, HasStoresThroughASharedMappingOfAMappedFile) {
-  is_constant_file_ = [](std::string_view path) {
-    return path.find("tidemark-stored-") == std::string_view::npos;
-  };
   std::string path = testing::TempDir() + "tidemark-stored-XXXXXX";
   const FileDescriptor file(::mkstemp(path.data()));
   ASSERT_EQ(::ftruncate(file.get(), kSize), 0);

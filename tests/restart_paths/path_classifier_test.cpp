@@ -71,15 +71,6 @@ TEST_F(PathClassifierTest, InstallationIsReadOnlyExceptForBytecode) {
   EXPECT_NE(check_path("prefix/data/file"), "");
 }
 
-TEST_F(PathClassifierTest, UsersOwnFileIsNotInstalled) {
-  const PathClassifier classifier(first_host_, *changed_paths_);
-  EXPECT_TRUE(classifier.is_installed_file("/etc/passwd"));
-  EXPECT_TRUE(classifier.is_installed_file((root_ / "prefix/lib/file").string()));
-  fs::permissions(root_ / "common/file", fs::perms::owner_read);
-  EXPECT_FALSE(classifier.is_installed_file((root_ / "common/file").string()));
-  EXPECT_FALSE(classifier.is_installed_file((root_ / "local/a/file").string()));
-}
-
 TEST_F(PathClassifierTest, WorkingDirectoryIsNotInstalled) {
   first_host_.working_directory = root_ / "prefix/lib";
   EXPECT_NE(check_path("prefix/lib/file"), "");

@@ -73,7 +73,6 @@ void start_event_detection() {}
 std::optional<std::string> prepare_call_checkpoint() { return kReason; }
 std::optional<std::string> save_call_state() { return kReason; }
 std::span<const AddressRange> get_exclusive_mappings() { return {}; }
-bool is_installed_library(std::string_view) { return false; }
 void release_signals_before_commit() {}
 void start_call_log() {}
 std::optional<std::string> find_host_local_file() { return std::nullopt; }

@@ -14,7 +14,6 @@
 #include "restart/files/local_outputs.h"
 #include "restart/files/path_changes.h"
 #include "restart/files/scratch_directory.h"
-#include "restart/log/strict_mode.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/paths/revalidation.h"
 #include "restart/paths/setup_paths.h"
@@ -221,10 +220,6 @@ void set_path_use_table(PathUseTable* table, Rank rank) {
 void record_displaced_call(long number, const SystemCallArguments& arguments) {
   host_paths.record_displaced_start();
   setup_paths.record_call(number, arguments);
-}
-
-bool is_installed_library(std::string_view path) {
-  return is_system_data(path) && host_paths.get_classifier().is_installed_file(path);
 }
 
 bool is_common_path(std::string_view path) {

@@ -34,8 +34,6 @@ std::optional<std::string> find_directory_warning();
 void check_local_outputs(bool is_exiting);
 // The writable shared mappings that save_call_state() has found no other process to have.
 std::span<const AddressRange> get_exclusive_mappings();
-// Whether `path` is a library, or data of the C library, in the installation. Allocates nothing.
-bool is_installed_library(std::string_view path);
 // Whether the remaining records end inside an output under acquire_output_lock().
 bool ends_in_locked_output();
 

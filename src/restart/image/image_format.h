@@ -59,9 +59,6 @@ struct ImageOptions {
   std::span<const AddressRange> exclusive_mappings;
   // Requires `hashes`, and must have been the same for the previous image of those.
   WriteMonitor* write_monitor = nullptr;
-  // Selects the mapped files that count as constant. Increments hash the pages of all others,
-  // because a store through a shared mapping need not change a timestamp. It must not allocate.
-  bool (*is_constant_file)(std::string_view path) = nullptr;
 };
 
 // Allocates nothing. After an error it discards all input.
@@ -74,14 +71,14 @@ class ImageWriter {
   // `version` must have been determined before this call.
   void write_pages(uintptr_t address, std::span<const std::byte> pages,
                    PageVersion version = kUnknownVersion);
-  // Returns whether the previous image has `version` of the page, which is then part of this one.
-  bool reuse_page(uintptr_t address, PageVersion version);
   // Returns the number of bytes written, or the negated error number of write().
   long finish_image();
   // The size of the pages that an increment has not written.
   uint64_t get_unchanged_size() const { return unchanged_size_; }
 
  private:
+  // Returns whether the previous image has `version` of the page, which is then part of this one.
+  bool reuse_page(uintptr_t address, PageVersion version);
   void write_page(uintptr_t address, const std::byte* page, PageVersion version);
   // Returns a copy of `page`, at the position that add_to_run() expects.
   const std::byte* copy_page(uintptr_t address, const std::byte* page);

@@ -1,10 +1,8 @@
 #include "restart/image/memory_saver.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
-#include <climits>
 
 #include "restart/system/proc_files.h"
 
@@ -23,46 +21,20 @@ struct Region {
   Contents contents;
   bool is_stack;
   bool is_private_memory;
-  // That of the pages which the program has not written, in a private mapping of a constant file.
-  PageVersion file_version;
 };
 
 // See the kernel's Documentation/admin-guide/mm/pagemap.rst. No lower bit is of interest.
 constexpr int kFirstFlagBit = 57;
 constexpr uint64_t kPresentBit = uint64_t{1} << 63;
 constexpr uint64_t kSwappedBit = uint64_t{1} << 62;
-constexpr uint64_t kFilePageBit = uint64_t{1} << 61;
 constexpr PageVersion kWriteProtectedVersion = 1;
 
-// Identifies the constant file at `path`, if that has `inode`. Its status only serves to notice an
-// upgrade that overwrites the file.
-PageVersion read_file_version(std::string_view path, uint64_t inode) {
-  // A later change could get the same time, on a file system that stores whole seconds.
-  constexpr time_t kMinAgeSeconds = 3;
-  std::array<char, PATH_MAX> terminated_path;
-  terminated_path[path.copy(terminated_path.data(), terminated_path.size() - 1)] = 0;
-  timespec now{};
-  call_kernel(SYS_clock_gettime, CLOCK_REALTIME, &now);
-  struct stat status {};
-  if (!path.starts_with('/') || call_kernel(SYS_stat, terminated_path.data(), &status) != 0 ||
-      !S_ISREG(status.st_mode) || status.st_ino != inode ||
-      status.st_ctim.tv_sec + kMinAgeSeconds > now.tv_sec) {
-    return kUnknownVersion;
-  }
-  const std::array<int64_t, 5> fields{static_cast<int64_t>(status.st_dev),
-                                      static_cast<int64_t>(inode), status.st_size,
-                                      status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-  return XXH3_64bits(fields.data(), sizeof fields);
-}
-
-// `is_monitored` is the result of WriteMonitor::begin_mapping().
-PageVersion get_page_version(const Region& region, bool is_monitored, uint64_t pagemap_entry) {
+// `is_monitored` is the result of WriteMonitor::begin_mapping(). The page of a file has no version,
+// because a store through another process's shared mapping need not change a timestamp.
+PageVersion get_page_version(bool is_monitored, uint64_t pagemap_entry) {
   constexpr uint64_t kProtectedBits = kPresentBit | WriteMonitor::kWriteProtectedBit;
-  if (is_monitored && (pagemap_entry & kProtectedBits) == kProtectedBits)
-    return kWriteProtectedVersion;
-  const bool is_copy =
-      (pagemap_entry & (kPresentBit | kSwappedBit)) != 0 && (pagemap_entry & kFilePageBit) == 0;
-  return is_copy ? kUnknownVersion : region.file_version;
+  const bool is_protected = is_monitored && (pagemap_entry & kProtectedBits) == kProtectedBits;
+  return is_protected ? kWriteProtectedVersion : kUnknownVersion;
 }
 
 // A page is read through /proc/self/mem if a load from it could raise a signal.
@@ -86,7 +58,6 @@ class MemorySaver {
         shared_range_(shared_range),
         exclusive_mappings_(options.exclusive_mappings),
         write_monitor_(options.write_monitor),
-        is_constant_file_(options.hashes != nullptr ? options.is_constant_file : nullptr),
         is_counting_(descriptor == kNoImageDescriptor) {}
 
   MemorySaveResult save_regions() {
@@ -132,7 +103,7 @@ class MemorySaver {
       return;
     }
     const std::string_view permissions = take_word(line);
-    const uint64_t file_offset = parse_integer(take_word(line), 16);
+    take_word(line);
     take_word(line);
     const uint64_t inode = parse_integer(take_word(line));
     const std::string_view name = line.substr(std::min(line.find_first_not_of(' '), line.size()));
@@ -149,26 +120,12 @@ class MemorySaver {
     // The dynamic linker leaves inaccessible gaps between the segments of a library.
     const bool is_gap = protection == PROT_NONE && inode != 0 && inode == previous_inode_;
     const bool is_private = permissions[3] == 'p';
-    const bool has_version = is_constant_file_ != nullptr && is_private && inode != 0 && !is_gap;
-    const PageVersion file_version =
-        has_version ? get_file_version(name, inode, range.begin - file_offset) : kUnknownVersion;
     previous_inode_ = inode;
     Contents contents = inode != 0 && !is_gap ? Contents::file : Contents::anonymous;
     if (name == "[vdso]") contents = Contents::file;
     if (name.starts_with("[vvar")) contents = Contents::none;
-    regions_[region_count_++] = {
-        range, protection, contents, name == "[stack]", is_private && inode == 0, file_version};
-  }
-
-  // For a mapping that has the start of the file at `file_address`.
-  PageVersion get_file_version(std::string_view path, uint64_t inode, uintptr_t file_address) {
-    // The segments of a library are consecutive.
-    const uint64_t key = XXH3_64bits_withSeed(path.data(), path.size(), inode);
-    if (std::exchange(last_file_key_, key) != key)
-      last_file_version_ =
-          is_constant_file_(path) ? read_file_version(path, inode) : kUnknownVersion;
-    if (last_file_version_ == kUnknownVersion) return kUnknownVersion;
-    return XXH3_64bits_withSeed(&file_address, sizeof file_address, last_file_version_);
+    regions_[region_count_++] = {range, protection, contents, name == "[stack]",
+                                 is_private && inode == 0};
   }
 
   void save_region(const Region& region) {
@@ -190,7 +147,7 @@ class MemorySaver {
       }
       for (size_t begin = 0, end = 0; begin < count; begin = end) {
         const PageAccess access = get_page_access(region, entries_[begin]);
-        const PageVersion version = get_page_version(region, is_monitored, entries_[begin]);
+        const PageVersion version = get_page_version(is_monitored, entries_[begin]);
         while (end < count && (entries_[end] ^ entries_[begin]) >> kFirstFlagBit == 0) ++end;
         const AddressRange run{address, address + (end - begin) * kImagePageSize};
         if (is_counting_) {
@@ -199,19 +156,15 @@ class MemorySaver {
           writer_.write_pages(address, {reinterpret_cast<const std::byte*>(address), run.size()},
                               version);
         } else if (access == PageAccess::through_kernel) {
-          copy_through_kernel(run, version);
+          copy_through_kernel(run);
         }
         address = run.end;
       }
     }
   }
 
-  void copy_through_kernel(AddressRange range, PageVersion version) {
+  void copy_through_kernel(AddressRange range) {
     while (range.begin < range.end) {
-      if (writer_.reuse_page(range.begin, version)) {
-        range.begin += kImagePageSize;
-        continue;
-      }
       const long size = call_kernel(SYS_pread64, memory_.get(), pages_.data(),
                                     std::min(range.size(), pages_.size()), range.begin);
       // The program could not read such a page either: it is a guard, or beyond the end of a file.
@@ -220,7 +173,7 @@ class MemorySaver {
         continue;
       }
       if (size <= 0) return set_error("/proc/self/mem is unreadable at {:#x}", range.begin);
-      writer_.write_pages(range.begin, std::span(pages_).first(size), version);
+      writer_.write_pages(range.begin, std::span(pages_).first(size));
       range.begin += size;
     }
   }
@@ -229,14 +182,11 @@ class MemorySaver {
   AddressRange shared_range_;
   std::span<const AddressRange> exclusive_mappings_;
   WriteMonitor* write_monitor_;
-  bool (*is_constant_file_)(std::string_view path);
   bool is_counting_;
   RawFile pagemap_{"/proc/self/pagemap"};
   RawFile memory_{"/proc/self/mem"};
   MemorySaveResult result_;
   uint64_t previous_inode_ = 0;
-  uint64_t last_file_key_ = 0;
-  PageVersion last_file_version_ = kUnknownVersion;
   size_t region_count_ = 0;
   std::array<uint64_t, kBatchPageCount> entries_;
   std::array<std::byte, kMaxDataRecordSize> pages_;

@@ -200,11 +200,6 @@ bool PathClassifier::is_common_path(std::string_view path) const {
   return is_within_any(path, first_host_.common_directories);
 }
 
-bool PathClassifier::is_installed_file(std::string_view path) const {
-  return is_installed_entry({.path = path}, PathAccess::read) ||
-         !PrefixHandle(path, path.size()).is_modifiable();
-}
-
 const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess access) const {
   const std::string_view path = entry.path;
   if (S_ISDIR(entry.status.st_mode)) {

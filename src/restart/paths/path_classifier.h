@@ -56,8 +56,6 @@ class PathClassifier {
   bool is_watched_entry(const PathEntry& entry, PathAccess access) const;
   // Whether `path`, which has no symbolic links, is below a common directory, in any mount.
   bool is_common_path(std::string_view path) const;
-  // Whether the installation contains the existing file `path`, which has no symbolic links.
-  bool is_installed_file(std::string_view path) const;
 
   // In a restored process. `path` is empty if that cannot create the scratch directory.
   void set_scratch_directory(const std::string& path) { first_host_.scratch_directory = path; }

@@ -10,7 +10,7 @@ import mmap, os, sys, time
 descriptor = os.open("/opt/libtable.so", os.O_RDWR)
 table = mmap.mmap(descriptor, 0)
 table[0:1] = b"1"
-# Checkpoints hash a file that has changed in the last 3 s.
+# The timestamps must not reveal a recent change.
 time.sleep(4)
 open("prepared", "w").close()
 while not os.path.exists("request"):
