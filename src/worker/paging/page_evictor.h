@@ -81,6 +81,8 @@ class PageEvictor {
   // Changes whenever the page tables are freed, and is never 0.
   uint16_t table_generation_ = 1;
   size_t accessed_extent_count_ = 0;
+  // Whether the allowance covered their page tables too, at the last evict_pages().
+  bool has_room_for_tables_ = false;
   std::atomic<bool> is_stopping_ = false;
   LibraryThread thread_;
 };
