@@ -104,6 +104,14 @@ TEST(FirstTouches, SaveTheMigrationOfDisplacedStrips) {
   EXPECT_GT(run_with_many_schedules(scenario, 20)["node: migrated pages"], 0);
 }
 
+TEST(FirstTouches, GiveAllProcessesOneRowSizeDespiteACrashAtEveryStep) {
+  Scenario scenario = create_strip_scenario();
+  scenario.options.has_page_orders = true;
+  Coverage total = run_with_fault_at_every_step(scenario, FaultKind::machine_crash);
+  EXPECT_GT(total["order: row size"], 0);
+  EXPECT_GT(total["order: provisional page"], 0);
+}
+
 TEST(FirstTouches, SurviveACrashAtEveryStep) {
   Coverage total = run_with_fault_at_every_step(create_strip_scenario(), FaultKind::machine_crash);
   EXPECT_GT(total["placement: unequal parts"], 0);

@@ -39,6 +39,16 @@ TEST_P(WideScenarios, KeepAllPromises) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, WideScenarios,
                          testing::Range<uint64_t>(1, 4 * kSeedsPerTest, kSeedsPerTest));
 
+TEST(Simulator, ProvisionalPagesKeepAllPromises) {
+  SweepResult result =
+      run_sweep({.seed_count = kSeedsPerTest,
+                 .has_checkpoints = true,
+                 .extensions = {.has_array_programs = true, .has_page_orders = true}});
+  EXPECT_THAT(result.violations, IsEmpty());
+  for (const char* name : {"order: provisional page", "order: row size"})
+    EXPECT_GT(result.coverage[name], 0) << name;
+}
+
 TEST(Simulator, NoRankLeavesTheBarrierOfAStop) {
   SweepResult result = run_sweep({.seed_count = kSeedsPerTest,
                                   .has_conditions_and_snapshots = true,

@@ -89,7 +89,16 @@ void WorkerMemory::apply_fetched(const FetchRequest& request, const Fetched& rep
   }
 }
 
+void WorkerMemory::add_provisional_page(PageAddress address) {
+  Page& page = pages_[address];
+  page.is_valid = page.is_provisional = true;
+}
+
 void WorkerMemory::apply_granted(const Granted& reply) {
+  for (auto& [address, page] : pages_) {
+    if (std::exchange(page.is_provisional, false))
+      invalidate_pages({address.block, get_page_bit(address.index)});
+  }
   for (const PageSet& pages : reply.invalid_pages) invalidate_pages(pages);
   for (const PageSource& source : reply.refreshed_pages) {
     TIDEMARK_CHECK(source.pinned_pages == 0);

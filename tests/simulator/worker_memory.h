@@ -38,6 +38,8 @@ class WorkerMemory {
   FetchRequest create_fetch_request(const std::vector<PageAddress>& addresses,
                                     PageMask hot_pages = WorkerBehavior{}.hot_pages);
   void apply_fetched(const FetchRequest& request, const Fetched& reply);
+  // Makes a zero page valid until the next grant, without the node's knowledge.
+  void add_provisional_page(PageAddress address);
   void apply_granted(const Granted& reply);
   // Stages each page that was written since its last staging with probability `percent`.
   std::vector<StageRequest> stage_pages(unsigned percent);
@@ -75,6 +77,7 @@ class WorkerMemory {
     // The node may have deferred that copy.
     bool was_preserved = false;
     bool was_invalidated = false;
+    bool is_provisional = false;
     // The worker's belief, which may be out of date.
     bool is_pinned = false;
     PageBytes contents{};
