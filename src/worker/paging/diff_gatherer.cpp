@@ -71,8 +71,6 @@ void DiffGatherer::flush_records() {
       compared_pages |= to_page_bit(end->node_page);
     auto [diff, range] = build_diff({begin, end}, &ComparedPage::encoded);
     auto [checked_diff, checked_range] = build_diff({begin, end}, &ComparedPage::checked);
-    context_.staged_size += range.size + checked_range.size;
-    context_.unpinned_staged_size += range.size;
     context_.channel.queue_request(
         StageRequest{compared_pages, std::move(diff), std::move(checked_diff)}, range,
         checked_range);
