@@ -50,9 +50,12 @@ TEST(FirstTouches, OfMostRanksInDifferentColumnsGiveTheRowSize) {
   EXPECT_EQ(infer_row_size({{}, {}}), 0);
 }
 
-TEST(FirstTouches, InTheBoundaryColumnOfRowStripsOrInRegularTilesGiveNoRowSize) {
+TEST(FirstTouches, InTheBoundaryColumnOfRowStripsOrInTilesGiveNoRowSize) {
   EXPECT_EQ(infer_row_size({{20000, 0}, {20000, 0}, {20000, 0}}), 0);
   EXPECT_EQ(infer_row_size({{20000, 0}, {20000, 4000}, {20000, 0}, {20000, 4000}}), 0);
+  EXPECT_EQ(infer_row_size(
+                {{20000, 0, 3900}, {20000, 4000, 3900}, {20000, 8, 2900}, {20000, 3000, 4000}}),
+            0);
 }
 
 TEST(FirstTouches, LimitTheReadAheadFromWithinAStrip) {

@@ -28,7 +28,14 @@ TEST(RowDetector, FindsTheExactRowsOfNarrowStripsInBothDirections) {
     const RowPattern pattern =
         detect_rows(100 * row_size + column, round % 2 == 0 ? row_size : -row_size, width);
     ASSERT_EQ(pattern.row_size_bytes, row_size) << column << " " << width;
+    ASSERT_LE(pattern.width_bytes, width) << column << " " << row_size;
   }
+}
+
+TEST(RowDetector, EstimatesTheWidthFromThePagesThatTheRunsEnter) {
+  const RowPattern pattern = detect_rows(5000, 34648, 3400);
+  EXPECT_EQ(pattern.column_offset_bytes, 5000);
+  EXPECT_GT(pattern.width_bytes, 3000);
 }
 
 TEST(RowDetector, FindsNoRowsInSequentialAccessesOrWideTiles) {

@@ -55,12 +55,22 @@ std::vector<uint64_t> infer_part_pages(const std::map<Rank, uint64_t>& first_pag
   return part_pages;
 }
 
-uint64_t infer_row_size(const std::vector<RowPattern>& patterns) {
-  std::map<uint64_t, std::set<uint64_t>> columns_by_row_size;
-  for (const auto& [row_size_bytes, column_offset_bytes] : patterns) {
-    std::set<uint64_t>& columns = columns_by_row_size[row_size_bytes];
-    columns.insert(column_offset_bytes);
-    if (columns.size() > std::max<size_t>(patterns.size() / 2, 1)) return row_size_bytes;
+uint64_t infer_row_size(std::vector<RowPattern> patterns) {
+  const auto get_end_offset = [](const RowPattern& pattern) {
+    return pattern.column_offset_bytes + pattern.width_bytes;
+  };
+  struct Strips {
+    size_t count = 0;
+    uint64_t end_offset = 0;
+  };
+  std::map<uint64_t, Strips> strips_by_row_size;
+  // In this order, a greedy choice finds the most disjoint strips.
+  std::ranges::sort(patterns, {}, get_end_offset);
+  for (const RowPattern& pattern : patterns) {
+    Strips& strips = strips_by_row_size[pattern.row_size_bytes];
+    if (pattern.column_offset_bytes < strips.end_offset) continue;
+    strips = {strips.count + 1, get_end_offset(pattern)};
+    if (strips.count > std::max<size_t>(patterns.size() / 2, 1)) return pattern.row_size_bytes;
   }
   return 0;
 }
@@ -157,7 +167,7 @@ void FirstTouchSurvey::place_regions(uint64_t page_count) {
       infer_part_pages(survey.first_pages, node_.configuration->get_worker_count(), page_count,
                        node_.options.max_part_imbalance)};
   if (!policy_.admits_placement(placement)) placement.part_pages.clear();
-  placement.row_size_bytes = infer_row_size(survey.patterns);
+  placement.row_size_bytes = infer_row_size(std::move(survey.patterns));
   // Those parts count view pages.
   if (placement.row_size_bytes != 0) placement.part_pages.clear();
   has_useless_timeout_ |= survey.tick_count == kTimeoutTickCount && placement.part_pages.empty() &&

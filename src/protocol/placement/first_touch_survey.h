@@ -79,8 +79,8 @@ std::vector<uint64_t> infer_part_pages(const std::map<Rank, uint64_t>& first_pag
                                        unsigned max_imbalance);
 
 // Returns Region::row_size_bytes for ranks with these `patterns`. It is 0 unless more than half of
-// them, and at least two, have one row size and different columns. The ranks of row strips or of
-// regular tiles repeat their columns.
-uint64_t infer_row_size(const std::vector<RowPattern>& patterns);
+// them, and at least two, have one row size and disjoint columns. The columns of tiles overlap, and
+// a PageOrder would slow those down.
+uint64_t infer_row_size(std::vector<RowPattern> patterns);
 
 }  // namespace tidemark

@@ -10,23 +10,35 @@ constexpr size_t kMaxFaultCount = 32;
 constexpr size_t kMinRowCount = 6;
 // A strip would have most pages of shorter rows.
 constexpr uint64_t kMinRowSize = 4 * kPageSize;
-// A strip that is at most two pages wide has this many faults in a row.
+// A strip of up to this width has at most this many faults in a row.
+constexpr int64_t kMaxWidth = 2 * kPageSize;
 constexpr size_t kMaxFaultsPerRow = 3;
 // With more on average, a strip has pages of its own, whose diffs it can omit in address order.
 constexpr double kMaxMeanFaultsPerRow = 2.5;
 
-// Counts the rows whose faults are `distance` apart, back from the last of `offsets`. Returns 0 if
-// their runs are too wide.
-size_t count_rows(std::span<const int64_t> offsets, int64_t distance) {
-  size_t row_count = 1;
+struct Rows {
+  size_t count = 1;
+  // The farthest byte of a row's run that has faulted, from the start of that run.
+  int64_t last_offset = 0;
+};
+
+// Finds the rows whose faults are `distance` apart, back from the last of `offsets`. Returns only
+// that last one if their runs are too wide.
+Rows find_rows(std::span<const int64_t> offsets, int64_t distance) {
+  Rows rows;
   size_t row_index = offsets.size() - 1;
   for (size_t index = row_index; index-- != 0 && row_index - index <= kMaxFaultsPerRow;) {
     if (offsets[index] != offsets[row_index] - distance) continue;
+    for (const int64_t offset : offsets.subspan(index, row_index - index)) {
+      // A farther fault belongs to another run.
+      if (offset - offsets[index] <= kMaxWidth)
+        rows.last_offset = std::max(rows.last_offset, offset - offsets[index]);
+    }
     row_index = index;
-    ++row_count;
+    ++rows.count;
   }
   const auto fault_count = static_cast<double>(offsets.size() - 1 - row_index);
-  return fault_count <= kMaxMeanFaultsPerRow * static_cast<double>(row_count - 1) ? row_count : 0;
+  return fault_count <= kMaxMeanFaultsPerRow * static_cast<double>(rows.count - 1) ? rows : Rows{};
 }
 
 }  // namespace
@@ -45,15 +57,16 @@ RowPattern RowDetector::find_pattern() const {
       for (size_t earlier = index - std::min(index, kMaxFaultsPerRow); earlier < index; ++earlier) {
         const int64_t distance = offsets[index] - offsets[earlier];
         const int64_t row_size = std::abs(distance);
-        const size_t row_count = count_rows(std::span(offsets).first(index + 1), distance);
-        if (row_size == 0 || row_count < kMinRowCount) continue;
+        const Rows rows = find_rows(std::span(offsets).first(index + 1), distance);
+        if (row_size == 0 || rows.count < kMinRowCount) continue;
         // The faults at which runs enter their next pages can be equally spaced too, with a
         // distance that is rounded to pages.
-        const size_t score = row_count + (offsets[index] % kPageSize != 0 ? 2 : 0);
+        const size_t score = rows.count + (offsets[index] % kPageSize != 0 ? 2 : 0);
         if (score <= best_score) continue;
         best_score = score;
         pattern = {static_cast<uint64_t>(row_size),
-                   static_cast<uint64_t>(offsets[index] % row_size)};
+                   static_cast<uint64_t>(offsets[index] % row_size),
+                   static_cast<uint64_t>(rows.last_offset + 1)};
       }
     }
   }
