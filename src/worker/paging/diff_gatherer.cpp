@@ -63,7 +63,10 @@ void DiffGatherer::flush_records() {
   // The latest comparison of a page supersedes the others.
   std::ranges::reverse(pages_);
   std::ranges::stable_sort(pages_, {}, &ComparedPage::node_page);
-  pages_.erase(std::ranges::unique(pages_, {}, &ComparedPage::node_page).begin(), pages_.end());
+  const auto is_same_page = [](const ComparedPage& first, const ComparedPage& second) {
+    return first.node_page == second.node_page;
+  };
+  pages_.erase(std::unique(pages_.begin(), pages_.end(), is_same_page), pages_.end());
   for (auto end = pages_.begin(); end != pages_.end();) {
     const auto begin = end;
     PageMask compared_pages = 0;

@@ -51,9 +51,9 @@ void PageTranslator::end_probes() {
   for (const Probe& probe : std::exchange(probes_, {}))
     request.items.push_back({probe.first_page, probe.detector.find_pattern()});
   // A survey takes only the rank's first item among the regions of one size.
-  std::ranges::stable_partition(request.items, [](const OrderRequest::Item& item) {
-    return item.pattern.row_size_bytes != 0;
-  });
+  std::stable_partition(
+      request.items.begin(), request.items.end(),
+      [](const OrderRequest::Item& item) { return item.pattern.row_size_bytes != 0; });
   request_orders(std::move(request));
 }
 
