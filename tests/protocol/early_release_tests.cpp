@@ -114,6 +114,19 @@ TEST_F(Suffixes, AreLimitedInSizeAndCount) {
   EXPECT_EQ(node_.statistics.refused_suffix_count, 2);
 }
 
+TEST_F(Suffixes, OmitThePagesThatAreAlreadyUnsent) {
+  CommitEntry commit;
+  for (uint32_t index = 0; index < 400; ++index) commit.unsent_pages.push_back({BlockId{index}, 5});
+  log_.append_entry(ShardId{0}, commit);
+  acknowledge_log(ShardId{0});
+  commit.unsent_pages[200].pages = 7;
+  log_.append_entry(ShardId{0}, commit);
+  const auto entries =
+      decode_value<std::vector<LogEntry>>(log_.encode_suffix(ShardId{0}, 200).value().entries);
+  EXPECT_THAT(std::get<CommitEntry>(entries.value().at(0)).unsent_pages,
+              ElementsAre(commit.unsent_pages[0], commit.unsent_pages[200]));
+}
+
 TEST_F(Suffixes, AreRestoredOnceAndWithTheirDependencies) {
   const std::vector<LogSuffix> suffixes{create_suffix(ShardId{0}, {WitnessEntry{}, CommitEntry{}}),
                                         create_suffix(ShardId{2}, {CommitEntry{}})};

@@ -43,13 +43,28 @@ TEST_F(LogReaderTest, SkipsCommitsThatFailuresDiscardedButKeepsTheirCalls) {
   append_commit(5);
 
   LogReader reader(log_, 2);
-  EXPECT_EQ(reader.find_next_commit().decode_payload<LoggedCommit>().lock, LockId{1});
+  EXPECT_EQ(reader.read_next_commit().lock, LockId{1});
   reader.skip_record();
   EXPECT_EQ(reader.peek_record().kind, InputKind::restart);
-  EXPECT_EQ(reader.find_next_commit().decode_payload<LoggedCommit>().lock, LockId{4});
+  EXPECT_EQ(reader.read_next_commit().lock, LockId{4});
   EXPECT_EQ(reader.get_tail_size(), log_.size() - final_committed_size);
   EXPECT_EQ(reader.collect_system_calls().committed_records, std::vector{std::byte{1}});
   EXPECT_EQ(reader.collect_system_calls().tail_records, std::vector{std::byte{2}});
+}
+
+TEST_F(LogReaderTest, CompletesACommitFromThePreviewOfItsOwnInterval) {
+  using Blocks = std::vector<OpenedBlock>;
+  const auto describe_block = [](uint32_t index, uint64_t hash) {
+    return OpenedBlock{BlockId{index}, kAllPages, kAllPages, hash};
+  };
+  append_record(InputKind::commit_preview, Blocks{describe_block(9, 1)});
+  append_restart(0);
+  append_record(InputKind::commit_preview, Blocks{describe_block(1, 2), describe_block(3, 3)});
+  append_record(InputKind::commit,
+                LoggedCommit{.blocks = {describe_block(2, 4), describe_block(3, 5)},
+                             .extends_preview = true});
+  EXPECT_EQ(LogReader(log_, 1).read_next_commit().blocks,
+            (Blocks{describe_block(1, 2), describe_block(2, 4), describe_block(3, 5)}));
 }
 
 TEST_F(LogReaderTest, IgnoresCallsWhoseLastPartWasLost) {
@@ -81,7 +96,7 @@ TEST_F(LogReaderTest, OnlyAnAuditEndsAtTheLastTrialCommit) {
   EXPECT_EQ(reader.peek_record().kind, InputKind::trial_commit);
   reader.skip_record();
   reader.skip_record();
-  EXPECT_EQ(reader.find_next_commit().decode_payload<LoggedCommit>().lock, LockId{2});
+  EXPECT_EQ(reader.read_next_commit().lock, LockId{2});
   append_commit(2);
   EXPECT_THROW(LogReader(log_, 3, /*accepts_trial_commit=*/true), std::runtime_error);
 }

@@ -108,6 +108,8 @@ nlohmann::json NodeMetrics::subtract_samples(const Sample& last, const Sample& f
         {"unconfirmed_grant_count", &Statistics::unconfirmed_grant_count},
         {"early_release_count", &Statistics::early_release_count},
         {"refused_suffix_count", &Statistics::refused_suffix_count},
+        {"published_suffix_bytes", &Statistics::published_suffix_bytes},
+        {"received_suffix_bytes", &Statistics::received_suffix_bytes},
         {"delayed_grant_count", &Statistics::delayed_grant_count},
         {"restored_suffix_count", &Statistics::restored_suffix_count},
         {"remote_fetch_count", &Statistics::remote_fetch_count},

@@ -31,8 +31,9 @@ class PageServer {
   // Whether the replies to an open fetch have repeatedly been outdated on arrival.
   bool has_starving_fetch() const;
   void drop_pages(Rank rank, const DropRequest& request);
-  // Adds to `granted` what has become stale for the rank.
-  void collect_stale_pages(Rank rank, bool is_barrier, Granted& granted);
+  // Adds to `granted` what has become stale for the rank. `is_contended` says that an early release
+  // is likely to follow.
+  void collect_stale_pages(Rank rank, bool is_barrier, bool is_contended, Granted& granted);
 
   void handle_message(NodeId source, const PageReply& reply);
   // Called after pages have moved or become combined.
@@ -70,7 +71,8 @@ class PageServer {
   // No write happens before the accesses of a rank that has never synchronized (P2), so it
   // initializes its part without a round trip.
   bool can_assume_zero(Rank rank) const;
-  Deferral select_deferral(Rank rank, bool is_barrier, const std::vector<BlockId>& stale_blocks);
+  Deferral select_deferral(Rank rank, bool is_barrier, bool is_contended,
+                           const std::vector<BlockId>& stale_blocks);
   // Returns whether the fetch needs a local exclusive page. It then starts again after the return.
   bool await_exclusive_pages(Rank rank, const FetchRequest& request,
                              const FetchHandler& on_fetched);

@@ -16,6 +16,7 @@ bool PendingSuffixes::publish_suffix(ShardId shard) {
     return false;
   }
   ++node_.statistics.early_release_count;
+  node_.statistics.published_suffix_bytes += suffix->entries.size();
   add_suffixes({*suffix});
   return true;
 }
@@ -42,6 +43,8 @@ std::vector<LogSuffix> PendingSuffixes::list_suffixes() const {
 }
 
 void PendingSuffixes::accept_suffixes(std::vector<LogSuffix> suffixes, Continuation on_accepted) {
+  for (const LogSuffix& suffix : suffixes)
+    node_.statistics.received_suffix_bytes += suffix.entries.size();
   std::erase_if(suffixes, [this](const LogSuffix& suffix) {
     return suffix.origin == node_.self || suffix.barrier_count < node_.barrier_count;
   });

@@ -19,6 +19,9 @@ std::optional<LogSuffix> Replicator::encode_suffix(ShardId shard, size_t max_siz
     const LogEntry& entry = replica.get_entry(index);
     // Nested suffixes would double the size with each handover.
     entries.push_back(std::holds_alternative<WitnessEntry>(entry) ? WitnessEntry{} : entry);
+    // A rank has only one unacknowledged commit.
+    if (auto* commit = std::get_if<CommitEntry>(&entries.back()))
+      commit->unsent_pages = replica.get_added_unsent_pages();
     payload_size += get_payload_size(entries.back());
     if (payload_size > max_size) return std::nullopt;
   }

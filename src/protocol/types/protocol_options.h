@@ -33,7 +33,7 @@ struct ProtocolOptions {
   // Bytes of one LogSuffix, beyond which its release waits for the backups. So it does if the
   // node's pending suffixes would exceed both the second size and the count.
   size_t max_suffix_size = size_t{32} << 10;
-  size_t max_pending_suffix_size = size_t{8} << 10;
+  size_t max_pending_suffix_size = size_t{16} << 10;
   size_t max_large_suffix_count = 4;
   // Handovers within a node while another node waits for the lock.
   unsigned max_local_handover_count = 4;

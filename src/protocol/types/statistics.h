@@ -16,6 +16,9 @@ struct ProtocolStatistics {
   // suffixes has prevented.
   uint64_t early_release_count = 0;
   uint64_t refused_suffix_count = 0;
+  // Of the suffixes that these have published, and of those that grants have brought here.
+  uint64_t published_suffix_bytes = 0;
+  uint64_t received_suffix_bytes = 0;
   // Tokens with pending suffixes that waited for a backup, because a local rank was unprotected.
   uint64_t delayed_grant_count = 0;
   // Logs that a recovery has completed from a suffix.

@@ -1,5 +1,7 @@
 #include "worker/memory/input_log.h"
 
+#include <algorithm>
+
 #include "common/checksum.h"
 
 namespace tidemark {
@@ -27,7 +29,28 @@ void InputLog::start_recording(uint64_t input_offset) {
 void InputLog::stop_recording() {
   is_recording_ = is_buffer_binding_ = false;
   buffer_.clear();
+  preview_.clear();
   size_bytes_ = buffered_input_bytes_ = 0;
+}
+
+void InputLog::append_preview(std::vector<OpenedBlock> blocks) {
+  if (!is_recording_) return;
+  append_value(InputKind::commit_preview, blocks);
+  preview_ = std::move(blocks);
+}
+
+void InputLog::append_commit(LoggedCommit commit) {
+  const std::vector<OpenedBlock> preview = std::exchange(preview_, {});
+  commit.extends_preview =
+      !preview.empty() &&
+      std::ranges::includes(commit.blocks, preview, {}, &OpenedBlock::block, &OpenedBlock::block);
+  if (commit.extends_preview) {
+    std::erase_if(commit.blocks, [&](const OpenedBlock& opened) {
+      const auto entry = std::ranges::lower_bound(preview, opened.block, {}, &OpenedBlock::block);
+      return entry != preview.end() && *entry == opened;
+    });
+  }
+  append_value(InputKind::commit, commit);
 }
 
 void InputLog::append_system_calls(const LoggedCalls& calls, bool is_binding,

@@ -37,6 +37,8 @@ enum class InputKind : uint32_t {
   system_calls,
   // A LoggedRestart.
   restart,
+  // A std::vector<OpenedBlock>; see InputLog::append_preview().
+  commit_preview,
   // A LoggedCommit that only an audit of the open interval takes for a commit.
   trial_commit,
   // A LoggedGrant.
@@ -92,6 +94,7 @@ struct OpenedBlock {
   // `hash` covers these opened pages.
   PageMask hashed_pages = 0;
   uint64_t hash = 0;
+  bool operator==(const OpenedBlock&) const = default;
   TIDEMARK_FIELDS(block, opened_pages, hashed_pages, hash)
 };
 
@@ -101,7 +104,9 @@ struct LoggedCommit {
   uint64_t contribution_hash = 0;
   // In ascending order.
   std::vector<OpenedBlock> blocks;
-  TIDEMARK_FIELDS(kind, lock, contribution_hash, blocks)
+  // `blocks` omits the elements of the interval's `commit_preview` record.
+  bool extends_preview = false;
+  TIDEMARK_FIELDS(kind, lock, contribution_hash, blocks, extends_preview)
 };
 
 uint64_t hash_page(const std::byte* page);
@@ -132,6 +137,12 @@ class InputLog {
   void append_value(InputKind kind, const Value& value) {
     if (is_recording_) append_record(kind, {}, encode_value(value).get_view());
   }
+  // Logs the ascending blocks that the next commit will probably have, at most once per interval.
+  // They travel while an acquire waits, and its release has only the changes. That keeps it small
+  // enough for an early release.
+  void append_preview(std::vector<OpenedBlock> blocks);
+  bool has_preview() const { return !preview_.empty(); }
+  void append_commit(LoggedCommit commit);
   // See InputLogRequest for `is_binding` and `later_locks`.
   void append_system_calls(const LoggedCalls& calls, bool is_binding,
                            const std::set<LockId>& later_locks);
@@ -153,6 +164,7 @@ class InputLog {
   bool is_buffer_binding_ = false;
   std::set<LockId> later_locks_;
   uint64_t size_bytes_ = 0;
+  std::vector<OpenedBlock> preview_;
 };
 
 }  // namespace tidemark

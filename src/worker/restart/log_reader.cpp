@@ -55,7 +55,23 @@ InputRecord LogReader::find_commit(size_t offset) const {
   return record;
 }
 
-InputRecord LogReader::find_next_commit() const { return find_commit(offset_); }
+LoggedCommit LogReader::read_next_commit() const {
+  std::vector<OpenedBlock> preview;
+  InputRecord record = peek_record();
+  for (; record.kind != InputKind::commit; record = read_kept_record(record.end_offset)) {
+    if (record.kind == InputKind::commit_preview)
+      preview = record.decode_payload<std::vector<OpenedBlock>>();
+  }
+  auto commit = record.decode_payload<LoggedCommit>();
+  if (!commit.extends_preview) return commit;
+  std::map<BlockId, OpenedBlock> blocks;
+  for (const auto* part : {&preview, &commit.blocks}) {
+    for (const OpenedBlock& opened : *part) blocks[opened.block] = opened;
+  }
+  commit.blocks.clear();
+  for (const auto& [block, opened] : blocks) commit.blocks.push_back(opened);
+  return commit;
+}
 
 std::vector<PageSet> LogReader::list_dropped_pages() const {
   std::vector<PageSet> page_sets;

@@ -41,7 +41,8 @@ class LogReader {
   // The next record. It requires that the last commit has not been skipped.
   InputRecord peek_record() const { return read_kept_record(offset_); }
   void skip_record() { offset_ = peek_record().end_offset; }
-  InputRecord find_next_commit() const;
+  // Decodes the next commit, with the blocks of its preview. Requires the start of an interval.
+  LoggedCommit read_next_commit() const;
   // Returns the pages of the `dropped_pages` records before that commit.
   std::vector<PageSet> list_dropped_pages() const;
 

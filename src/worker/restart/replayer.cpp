@@ -61,7 +61,7 @@ void Replayer::throw_divergence(const std::string& difference) const {
 }
 
 void Replayer::begin_interval() {
-  next_commit_ = log_.find_next_commit().decode_payload<LoggedCommit>();
+  next_commit_ = log_.read_next_commit();
   view_.open_pages(next_commit_, log_.list_dropped_pages());
   begin_segment();
 }
@@ -75,7 +75,8 @@ void Replayer::begin_segment() {
       restart_count_ = record.decode_payload<LoggedRestart>().restart_count;
       // The process that recorded the following records started with an empty view.
       view_.remove_all_pages();
-    } else if (record.kind != InputKind::system_calls && record.kind != InputKind::trial_commit) {
+    } else if (record.kind != InputKind::system_calls && record.kind != InputKind::trial_commit &&
+               record.kind != InputKind::commit_preview) {
       view_.apply_record(record);
     }
   }
