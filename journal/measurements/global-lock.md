@@ -9,4 +9,4 @@ Emulated networks explain only part of these times, so only 64 real machines wit
 3. Where does the time of a snapshot and of a recovery go?
 4. Are row strips as fast as with 98936ca6, and is memory flat over 2,000 steps?
 
-With 1,000 nodes: does a step with the global lock take at most 2 round trips per node?
+With 1,000 nodes on 250 machines: does a step with the global lock take at most 2 round trips per node, how long does a snapshot take, and do the four nodes of a lost machine leave in one epoch?
