@@ -4,6 +4,7 @@ compile_program cc -O2 "$source_directory/steps.c" -o steps
 # The job runs, writes a snapshot, is stopped, and resumes with the same options. The control keeps the grid in a region.
 allocation=heap; [[ ${1:-} == control ]] && allocation=region
 start_job() {
+  : >output.log
   tidemark run --nodes 8 --memory-limit "${MEMORY_LIMIT:-440M}" --run-directory run --snapshot-directory snapshots "$@" -- ./steps $allocation \
     </dev/null >output.log 2>job.log &
   job_pid=$!

@@ -2,6 +2,7 @@
 
 # Usage: start_launcher TIMEOUT_SECONDS [OPTION...] -- PROGRAM...
 start_launcher() {
+  : >output
   timeout -k 15 "$1" tidemark run --nodes 3 --workers 3 --run-directory run "${@:2}" >output 2>&1 </dev/null &
   launcher_pid=$!
 }
