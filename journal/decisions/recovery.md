@@ -74,3 +74,21 @@ and 1 s for all the rest, including the up to 0.45 s of the step that precede th
 
 Not built: a third replica as the source of the copy needs `--replicas 3`, and restarting the rank on
 another machine would make it fetch the whole shard.
+
+## Where the stall of a plain program goes
+
+48 GB on 64 real machines, rows, one power loss at step 215, one run with `--verbose`. The longest step took 12.2 s.
+
+| Phase | Seconds | Limit |
+|---|---|---|
+| Until the eviction | 2.1 | The failure timeout, 2 |
+| The four replays, on four machines. The shards' copies take the first 1.7 s beside them | 4.7 to 7.1 | The ranks' computation since their checkpoint: 22 to 33 ms per step here |
+| The rebuilt pages reach the new backups | 1.0 | 120 MB, 0.9 s on the median link |
+| The first step, which fetches the rank's pages again and logs them | 1.4 | The same bytes once more |
+| All ranks take a checkpoint | 0.6, and then 16 s in which steps take 0.3 s instead of 0.17 | 535 MB per machine |
+
+Nothing was changed. The replay is the largest part, and `--max-replay-time` trades it against checkpoints: one round costs this job about 8 s, so a shorter interval would
+lose more than it saves unless a machine fails every few minutes. Two smaller gains are left, and were not built:
+
+- A restarted rank could keep its replayed pages, instead of fetching and logging them.
+- Only the restarted ranks need the last checkpoint. But the joint one also postpones the next round, so on average only half of its cost is lost.

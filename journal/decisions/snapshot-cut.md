@@ -39,7 +39,8 @@ about 100 on 32 cores. The runs alternated, and the new build also has the other
 | Median barrier | 0.96, 1.17, 1.51 ms | 1.15, 1.65, 1.50 ms |
 | A logged `pread` | 4.1, 4.1, 4.0 µs | 3.9, 4.5, 5.2 µs |
 
-The pause now includes a round trip to the launcher and its `fdatasync` of the output. A snapshot also waits for the end of a replay.
+The pause now includes a round trip to the launcher and its `fdatasync` of the output. A snapshot also waits for the end of a replay. At full size the pause was that of the
+rank's pages, which [the cut no longer writes](snapshot-traffic.md).
 
 ## The check
 
