@@ -122,10 +122,12 @@ class Grid {
 
 // Passes barriers while the file at `path` exists.
 void wait_while_paused(const std::string& path) {
-  for (double is_paused = 1; is_paused != 0; ::usleep(is_paused != 0 ? 10'000 : 0)) {
+  for (;; ::usleep(10'000)) {
     tdm_contribute_value(0, TDM_MAXIMUM, get_rank() == 0 && ::access(path.c_str(), F_OK) == 0);
     tdm_wait_barrier();
+    double is_paused = 0;
     tdm_get_reduction(0, TDM_MAXIMUM, &is_paused);
+    if (is_paused == 0) return;
   }
 }
 
