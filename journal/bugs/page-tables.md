@@ -19,7 +19,8 @@ count like private memory: they displace clean pages, and an excess is reported.
 
 ## Cost
 
-A job that exceeds these bounds takes a minor page fault for each page that it accesses again. Its speed was not measured.
+A job that exceeds these bounds takes a minor page fault for each page that it accesses again. That doubled the processor time of the workers of
+column strips at 48 GB, which therefore [keep their tables](../decisions/dense-blocks.md#page-tables) while the pool has room.
 
 ## Not fixed
 

@@ -15,6 +15,11 @@ consume is now searched like untyped output.
 **Remaining.** `lone_undeclared_cell_is_nan`, and the other encodings that it lists.
 
 **Cost.** Only in ranks that have mapped a tiled array. In three alternating runs, a `write` of 256 MiB to memory took 0.15 to 0.18 s instead of 0.07 to 0.08,
-and the same through h5py 0.34 s instead of 0.20 to 0.23.
+and the same through h5py 0.34 s instead of 0.20 to 0.23. Most of that was the filter's false matches: it compared two bytes, so 2% of the
+128-byte steps of random numbers were examined offset by offset. It now compares three, and prefetches. Searching 256 MiB takes 0.02 s instead of 0.07,
+and that `write` took 0.18 to 0.24 s on a loaded machine, against 0.23 to 0.29 before and 0.17 to 0.22 without a search.
+
+Tiled tiles of 512 MiB with 16 workers once took 5.16 s after these fixes and 4.77 s before, on 32 idle cores. On four cores that did not repeat:
+processor seconds, profiles and the counts of system calls were equal, as were the processor seconds with each commit's own benchmark program.
 
 **Tests.** The findings, `TiledArrays/UndeclaredOutput.*`, `TiledArrays.FortranWritesNoUndeclaredCell` and `TiledArrays.OutputOfDeclaredCellsIsAccepted`.
