@@ -29,7 +29,7 @@ An earlier run had one step of 29 s, with its snapshots on a loop device. This r
 |---|---|
 | The cut's checkpoint has no pages, and only the snapshot gets it. The rank's input log continues, as it does while a checkpoint is in transit | 165 to 14 MB per rank; a pause of 0.44 to 0.55 s became 0.04 to 0.06 s; 340 to 170 MB on the link per snapshot |
 | The snapshot reads deferred pages from the worker's view, on its own thread | The protocol thread stood still for 0.27 s at a first snapshot of 149 MB, and now for 0.001 s. The replica no longer keeps those pages for up to 1,024 commits |
-| All copies to a node share a window of 512 KiB, or 4 MiB in a stop. Each file had 2 MiB, which is 10 MiB with four ranks | See below: little with one rank |
+| All copies to a node share a window of 512 KiB for `--snapshot-interval`, and otherwise 4 MiB. Each file had 2 MiB, which is 10 MiB with four ranks | See below: little with one rank |
 | A request to many nodes is relayed with a fan-out of 8, and so is the plan of a resume | The manifest has 650 bytes for a node with one rank. From that, the coordinator of 1,000 nodes and 2,000 ranks sent about 1.1 GB, or 8 s of its link, on the lane of the barriers. It now sends 9 MB. **This is computed**: with 80 local nodes the manifests are too small to matter, and both builds took 8 to 9 s on four cores |
 | The manifest lists the parts by node | A resume on the same hosts asks each node for its own part, where each used to verify the copy too. Not timed |
 
@@ -45,7 +45,13 @@ of a busy machine. The runs alternated, and all checksums were equal.
 | Longest step, s | 0.52, 0.58, 0.67 | 0.19, 0.21, 0.21 |
 | MB sent per node | 2,370, 2,550, 2,650 | 899 |
 
-**The cost.** A snapshot no longer shortens the next replay, which only `--max-replay-time` bounds. A background copy gets at most 512 KiB per round trip, as a checkpoint does.
+A stop of the same job took 7.0, 6.9 and 6.7 s before, and 3.8, 3.9 and 3.7 s after.
+
+On another and slower group of 64 real machines, one run each, 412 steps took 124 s with `--snapshot-interval 20` and 113 s without. The longest step took 1.3 s against 0.9 s, and the
+freeze 1 ms. Two snapshots completed, after 21 and 46 s. Half of the copies were durable after 10 to 12 s and 90% after 15 s, but those from and to one machine needed up to 41 s.
+
+**The cost.** A snapshot no longer shortens the next replay, which only `--max-replay-time` bounds. The copy of a periodic snapshot gets at most 512 KiB per round trip, as a checkpoint does, which probably
+lengthened that slow machine's tail. The snapshot can be resumed from as soon as its manifest is durable, 2 to 3 s after its barrier.
 
 ## The window
 
@@ -56,6 +62,9 @@ The guess was that the steps wait in the link's queue, and that a smaller window
 | One chunk of 2 MiB | 4.1 to 4.4 | 105 to 118 | 1.3 to 1.7 |
 | **Two of 256 KiB** | 3.8 to 4.1 | 100 to 114 | 1.1 to 1.4 |
 | One of 256 KiB | 5.9 to 7.2 | 89 to 114 | 1.2 to 2.4 |
+| Four or eight of 256 KiB, three snapshots each, with 80 ms otherwise | 3.0 to 3.7 | 155 to 248 | 1.5 to 2.6 |
+
+A larger window finishes sooner and costs the job more. At first only a stop had it. After the run with the slow machine, every snapshot for which somebody waits got it.
 
 ## What stands in the way
 

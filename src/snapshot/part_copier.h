@@ -11,8 +11,8 @@ PartDescription describe_image_copy(const ImageFileDescription& file);
 ChunkReply read_part_chunk(const std::filesystem::path& directory, const ChunkRequest& request);
 
 // Fetches each of `copies` into `directory`, verifies it, and makes it durable. `send_reply` gets
-// CopyErrors. Unless the job waits for them (`is_urgent`), the copies leave room on the link for
-// its messages. The end of `epoch` abandons them, perhaps without a reply.
+// CopyErrors. Without `is_urgent`, the copies leave room on the link for the job's messages. The
+// end of `epoch` abandons them, perhaps without a reply.
 void copy_parts_in_turn(PeerCalls& calls, DiskThread& disk_thread, Epoch epoch,
                         const std::filesystem::path& directory, std::vector<CopyRequest> copies,
                         bool is_urgent, PeerCalls::ReplyHandler send_reply);

@@ -114,7 +114,7 @@ struct CopyReply {
 // From the coordinator to the nodes in `copies`. Each makes its own. Reply: CopyErrors.
 struct CopyPlan {
   std::map<NodeId, std::vector<CopyRequest>> copies;
-  // The job waits for them.
+  // The job or a user waits for them, unlike for those of --snapshot-interval.
   bool is_urgent = false;
   TIDEMARK_FIELDS(copies, is_urgent)
 };

@@ -57,7 +57,7 @@ std::vector<std::string> Publication::list_missing_parts(const std::string& mani
 }
 
 CopyPlan Publication::plan_copies() const {
-  CopyPlan plan{.is_urgent = stops_job_};
+  CopyPlan plan;
   if (!get_outcome().error.empty()) return plan;
   for (const PartDescription& part : parts_) {
     if (part.size_bytes == 0) continue;
