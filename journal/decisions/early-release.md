@@ -72,3 +72,41 @@ has interrupted the library's writer of the call log.
   gets all suffixes of the recovery. 43,000 seeds of the prototype had not reached this.
 - **A drain could remove the nodes with a suffix** while only the new primary had its entries. The recovery now waits for their replication before it starts the copies.
 - A first rewrite kept a child's report in the parent's lasting store. A report omits the suffixes of unchanged primaries, so a second failure could have restored a commit without its dependency. This was found by reading.
+
+## Small suffixes
+
+On 64 real machines at 48 GB, the prototype only went from 2.74 to 2.08 s. Each release also committed a strip of 92 MB, so its suffix had 15 to 19 kB, and the limit
+made most releases wait. The worker also spent 0.5 to 10 ms under the lock on hashes.
+
+| Part of the suffix | Change |
+|---|---|
+| The commit's input record, with a hash for each block | The worker hashes and logs its blocks while the acquire waits. The commit lists only the changes |
+| Buffered input records | The acquire sends them |
+| The commit's unsent pages, 12 bytes per block | **Runs of equal blocks failed:** dry cells leave zero pages, so all masks differed, and 2.8 kB remained at 100 MB per rank. The suffix now omits the pages that are already unsent |
+| Refreshed halo pages of small grids, 8 to 37 kB of input records | A contended grant defers them to the barrier |
+
+A message that tells later holders of an acknowledgement would end their pending suffixes sooner. It was not built: with 1 kB each, the limit of 16 KiB stalls a chain at most once in 16 handovers.
+
+## Measurements
+
+The flood benchmark with `--global-counter` at 48 GB, on 64 real machines with 256 workers. These are single runs of 14 steps or so, on different groups of machines.
+
+| Version | Median step, s |
+|---|---|
+| 98936ca6 | 2.74 |
+| The prototype's early connections | 2.88 |
+| Early release, with large suffixes | 2.26; 60% of the releases waited |
+| With small suffixes, 1.35 kB on average | 1.20, and 0.92 with `--idle-polling always` |
+
+In the last version, the longest wait for the lock was 3,316, 2,649, 2,119, 1,500, 1,672, 1,024, 446, 1,610, 1,746, 1,010, 478, 462, 472 and 486 ms in steps 1 to 14.
+
+- In the fast steps, half of that time is inside the critical sections, whose median is 0.67 ms.
+- The first step fetches the counter under the lock, for 1.2 s in all, because its page is not yet combined.
+- The other slow steps match the intervals in which `DiffStager` omits the halo pages again, to learn whether another node still caches them. The node then encodes their diffs under the lock, and the suffix is too large.
+  That happens after 1, 2, 4 and so on up to 64 intervals of a block, and then after every 64. Never trying again would keep the diffs of all pages that a neighbour has once read ahead.
+
+The prototype on 64 emulated nodes with 4 workers each, a round trip of 4 ms and strips of 256 KiB gave each change by itself. These are the median steps of three alternating runs, in ms.
+
+| Neither | Early connections | Early release | Both |
+|---|---|---|---|
+| 2,074, 2,030, 2,138 | 1,454, 1,448, 1,447 | 1,270, 1,236, 1,277 | 650, 658, 634 |
