@@ -13,6 +13,10 @@ struct TableCase {
   bool keeps_tables = false;
 };
 
+std::ostream& operator<<(std::ostream& stream, const TableCase& value) {
+  return stream << value.name;
+}
+
 // The pages that the view and its alias have in their page tables.
 size_t count_mapped_pages() {
   std::ifstream mappings("/proc/self/smaps");
@@ -39,8 +43,7 @@ class PageTableLimit : public WorkerFixture, public ::testing::WithParamInterfac
 INSTANTIATE_TEST_SUITE_P(Strides, PageTableLimit,
                          ::testing::Values(TableCase{"ColumnStrip", 8, 192 << 20, true},
                                            TableCase{"ColumnStripInAFullPool", 8, 56 << 20, false},
-                                           TableCase{"SparsePages", 2, 192 << 20, false}),
-                         [](const auto& info) { return info.param.name; });
+                                           TableCase{"SparsePages", 2, 192 << 20, false}));
 
 TEST_P(PageTableLimit, ExceedsItsFixedSizeOnlyForStripsThatLeaveRoom) {
   const size_t page_count = kExtentCount * GetParam().pages_per_extent;
