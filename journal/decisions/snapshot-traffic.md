@@ -27,7 +27,7 @@ An earlier run had one step of 29 s, with its snapshots on a loop device. This r
 
 | Change | Gain by itself |
 |---|---|
-| The cut's checkpoint has no pages, and only the snapshot gets it. The rank's input log continues, as it does while a checkpoint is in transit | 165 to 14 MB per rank; a pause of 0.44 to 0.55 s became 0.04 to 0.06 s; 340 to 170 MB on the link per snapshot |
+| The cut's checkpoint has no pages, and only the snapshot gets it. The rank's input log continues, as it does while a checkpoint is in transit. [After an event](../bugs/snapshot-image-hides-event.md) it stays a regular one | 165 to 14 MB per rank; a pause of 0.44 to 0.55 s became 0.04 to 0.06 s; 340 to 170 MB on the link per snapshot |
 | The snapshot reads deferred pages from the worker's view, on its own thread | The protocol thread stood still for 0.27 s at a first snapshot of 149 MB, and now for 0.001 s. The replica no longer keeps those pages for up to 1,024 commits |
 | All copies to a node share a window of 512 KiB for `--snapshot-interval`, and otherwise 4 MiB. Each file had 2 MiB, which is 10 MiB with four ranks | See below: little with one rank |
 | A request to many nodes is relayed with a fan-out of 8, and so is the plan of a resume | The manifest has 650 bytes for a node with one rank. From that, the coordinator of 1,000 nodes and 2,000 ranks sent about 1.1 GB, or 8 s of its link, on the lane of the barriers. It now sends 9 MB. **This is computed**: with 80 local nodes the manifests are too small to matter, and both builds took 8 to 9 s on four cores |
