@@ -14,10 +14,13 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [page-pushes](decisions/page-pushes.md) | Patches, early diffs, and push against prefetch |
 | | [shared-pages](decisions/shared-pages.md) | Layers, and tiles and columns at the users' size |
 | | [small-diffs](decisions/small-diffs.md) | The protocol thread's cost for each diff of a column strip, and the start |
+| | [page-order](decisions/page-order.md) | Numbering the pages of column strips by column, behind a switch |
+| | [dense-blocks](decisions/dense-blocks.md) | The node's work for blocks with many rows, and the rest of a column step |
 | | [checked-records](decisions/checked-records.md) | Delta records for pages with several writers, and backups that write them |
 | | [first-writes](decisions/first-writes.md) | The start and the end of a job: claims, gaps, pins, and homes from first fetches |
 | | [regions](decisions/regions.md) | Freeing and mapping many regions |
 | | [locks](decisions/locks.md) | Handovers, many locks, and pages in grants |
+| | [early-release](decisions/early-release.md) | Passing a contended lock on before its release is replicated |
 | | [round-trips](decisions/round-trips.md) | The sequential round trips of a step |
 | | [idle-polling](decisions/idle-polling.md) | Polling on idle cores while a hypervisor wakes them slowly |
 | | [collectives](decisions/collectives.md) | Array reductions, broadcasts and weighted partitions |
@@ -27,6 +30,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [diff-speed](decisions/diff-speed.md) | Speed of encoding and applying |
 | | [stencil-prediction](decisions/stencil-prediction.md) | Predicting diffs from neighbouring cells and arrays |
 | Workers | [write-tracking](decisions/write-tracking.md) | Spans, huge pages and the mapping budget |
+| | [compact-twins](decisions/compact-twins.md) | Keeping only the old bytes of a staged page |
 | | [worker-read-ahead](decisions/worker-read-ahead.md) | Read-ahead, and which pages a worker keeps |
 | | [worker-channel](decisions/worker-channel.md) | The channel between a worker and its node |
 | | [system-calls](decisions/system-calls.md) | System calls and foreign `SIGSEGV` handlers |
@@ -78,6 +82,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [tile-checks](decisions/tile-checks.md) | How reads of undeclared cells are found, and which are not |
 | | [tile-packing](decisions/tile-packing.md) | Where the step and the start of tiled arrays go, and what each change gained |
 | Snapshots | [snapshots](decisions/snapshots.md) | Design and cost of snapshots on disk |
+| | [snapshot-traffic](decisions/snapshot-traffic.md) | What a snapshot sends, and what waits for it |
 | | [snapshot-local-disks](decisions/snapshot-local-disks.md) | Local disks, power loss and other worker counts |
 | | [process-snapshots](decisions/process-snapshots.md) | Process images, the undo journal, the stop and the fallback |
 | | [snapshot-lineage](decisions/snapshot-lineage.md) | One lineage owns a snapshot directory |
@@ -120,6 +125,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [breadth](measurements/breadth.md) | Workloads beyond the flood solver |
 | | [real-machines](measurements/real-machines.md) | Replay, tiled arrays, a rack, a drain and a power loss on real machines |
 | | [where-time-goes](measurements/where-time-goes.md) | Where the time of the full-size job goes on real machines |
+| | [global-lock](measurements/global-lock.md) | The same for a global lock, columns, snapshots and a lost machine, against 98936ca6 |
 | | [three-versions](measurements/three-versions.md) | The flood benchmark of three commits on one machine, beside `halo` |
 | | [thousand-machines](measurements/thousand-machines.md) | Weak scaling and two faults on 1,000 machines |
 | | [earlier-performance](measurements/earlier-performance.md) | The flood benchmark with diffs and shadows, its targets and misses |
