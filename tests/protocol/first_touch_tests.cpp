@@ -115,6 +115,26 @@ TEST(FirstTouches, GiveAllProcessesOneRowSizeDespiteACrashAtEveryStep) {
   EXPECT_GT(total["order: provisional page"], 0);
 }
 
+TEST(FirstTouches, GiveARowSizeAfterAnEarlierSurveyHasTimedOut) {
+  constexpr CellIndex kInputCell = 2 * kRankCount;
+  std::array<Instructions, kRankCount> instructions{Instructions{increment_cell(kInputCell)}};
+  for (CellIndex index = 0; index < kRankCount; ++index) {
+    instructions[index].push_back(kBarrier);
+    instructions[index].push_back(increment_cell(kInputCell + 1 + index));
+  }
+  Scenario scenario = create_scenario(instructions);
+  scenario.program.region_sizes = {kRankCount * kPageSize, 12 * kPageSize, 15 * kPageSize};
+  scenario.program.cells.push_back({1, 0});
+  for (size_t index = 0; index < kRankCount; ++index)
+    scenario.program.cells.push_back({2, 8 * index});
+  scenario.behavior.prefetch_percent = scenario.behavior.second_thread_percent = 0;
+  scenario.options.min_surveyed_part_page_count = 4;
+  scenario.options.has_page_orders = true;
+  scenario.timing.bulk_delay = 100 * scenario.timing.control_delay;
+  scenario.timing.slow_component_percent = 0;
+  EXPECT_GT(run_with_many_schedules(scenario, 20)["order: row size"], 0);
+}
+
 TEST(FirstTouches, SurviveACrashAtEveryStep) {
   Coverage total = run_with_fault_at_every_step(create_strip_scenario(), FaultKind::machine_crash);
   EXPECT_GT(total["placement: unequal parts"], 0);

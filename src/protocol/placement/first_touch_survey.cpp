@@ -144,7 +144,9 @@ void FirstTouchSurvey::handle_message(NodeId /*source*/, const FirstTouch& touch
   if (!survey.first_pages.try_emplace(touch.rank, touch.page).second) return;
   survey.patterns.push_back(touch.pattern);
   survey.tick_count = 0;
-  if (has_useless_timeout_ || survey.first_pages.size() == node_.configuration->get_worker_count())
+  // The rows of a column strip suggest that the other ranks follow.
+  const bool is_useless = has_useless_timeout_ && survey.patterns.front().row_size_bytes == 0;
+  if (is_useless || survey.first_pages.size() == node_.configuration->get_worker_count())
     return place_regions(page_count);
   if (survey.first_pages.size() == 1) schedule_tick(page_count, survey.regions.front());
 }

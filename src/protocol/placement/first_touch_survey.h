@@ -65,7 +65,8 @@ class FirstTouchSurvey {
   std::map<Rank, Continuation> waiting_requests_;
   // By page count.
   std::map<uint64_t, Survey> surveys_;
-  // Later surveys then end at their first report, so a job waits in vain only once per epoch.
+  // Later surveys then end at their first report, unless it has a row size. A job thus rarely waits
+  // in vain more than once per epoch.
   bool has_useless_timeout_ = false;
   // A tick may outlast the epoch.
   const std::shared_ptr<void> lifetime_ = std::make_shared<bool>();
