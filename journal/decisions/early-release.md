@@ -110,3 +110,21 @@ The prototype on 64 emulated nodes with 4 workers each, a round trip of 4 ms and
 | Neither | Early connections | Early release | Both |
 |---|---|---|---|
 | 2,074, 2,030, 2,138 | 1,454, 1,448, 1,447 | 1,270, 1,236, 1,277 | 650, 658, 634 |
+
+### Other jobs
+
+Four emulated nodes with two workers each, a round trip of 8 ms and 400 MB, on four cores of a loaded machine. The figures are the seconds of 52 steps in alternating runs, with equal checksums.
+The new version also has other changes since b8a0036e.
+
+| Job | b8a0036e | New |
+|---|---|---|
+| `--global-counter`; with `--no-early-release` 7.44, 7.65, 8.17 | 7.53, 7.76, 7.55 | 5.41, 5.17, 5.69 |
+| Rows | 5.40, 6.33, 6.33 | 5.76, 6.33, 5.46 |
+| `--layout tiles --tiled`, while the commit hashed some previewed blocks again | 6.62, 6.84, 6.89 | 6.84, 7.11, 6.99 |
+| The same without that, in later runs | 7.58, 7.61, 7.02 | 6.95, 7.44, 7.66 |
+
+### 1,000 nodes
+
+**The target of two round trips per node, 3.4 s, is missed.** With one worker on each of 1,000 nodes on 250 machines and 4 GB, the first seven steps took 38, 21, 16, 14, 14, 12 and 9.5 s.
+The first four of 98936ca6 took 39, 39, 22 and 28 s. A limit refused 5.7 of each node's 7 suffixes, and 0.8 releases were early. On 64 machines, six of these seven steps were slow too, for the reasons above.
+No later step was measured, and neither was the cost of the timestamps of 1,000 nodes in each request and grant.

@@ -40,7 +40,7 @@ class DirectWriter {
   // Saves the recorder from hashing the omitted pages of `block` that `store` has hashed. A wrong
   // hash could fail a replay, but not pass wrong contents.
   void submit_hashes(BlockId block) const;
-  // Call at each commit.
+  // Call at each commit, and after its preview.
   void clear_hashes() {
     if (!hashes_.empty()) hashes_ = decltype(hashes_)();
   }
