@@ -62,8 +62,8 @@ class Suffixes : public testing::Test {
   MemoryPageStore store_{loop_};
   testing::NiceMock<MockHost> host_;
   NodeState node_{NodeId{0}, {.has_early_release = true}, host_, store_, nullptr};
-  const NodeTree tree_{Configuration{.members = {{NodeId{0}}}, .shards = {{{{NodeId{0}}}}}},
-                       NodeId{0}, 1};
+  const Configuration tree_configuration_{.members = {{NodeId{0}}}, .shards = {{{{NodeId{0}}}}}};
+  const NodeTree tree_{tree_configuration_, NodeId{0}, 1};
   const Endpoint<ReplicationMessage> endpoint_{node_.environment, tree_, [](auto&&...) {}};
   Replicator log_{endpoint_, node_.replicas};
   bool are_outputs_announced_ = true;
