@@ -12,6 +12,14 @@ Finding: `closed_local_output_is_lost`. It was a documented precondition, and a 
 The same work found that the last replayed call counted as a change on the new host, because the log was already at its end when the call was tracked. The result of a
 `rename` is replicated at once, so that call is often the last.
 
+**The fix called three exact jobs unverified.** The tester of snapshots and files, a model, found them.
+
+- `output_on_shared_volume_is_called_lost`: containers of one machine count as different hosts, and only the type of the file system decided. An output in a common directory now counts as kept if it
+  exists, and that directory has had one boot ID, device and inode on all hosts of the rank. The output's own inode would not do, because a replayed call does not create it. The log does not identify
+  an intermediate host, so a second restart from one checkpoint is still unverified.
+- `numba_cache_makes_restart_unverified`: below `__pycache__`, only names with `.pyc` were disposable. Now all are. The script writes such a file from C, so it needs no Numba.
+- `removed_local_file_is_called_lost`: the replay resolved a relative `unlink` without the directory that only the lost host had. It now also removes the logged absolute path from the table.
+
 **Remaining.** The outputs of subprocesses and wrappers, and those under `--restart phases`, are not seen: `local_output_of_subprocess_is_lost`.
 
 **Cost.** A job that keeps outputs in a common directory ends with 1 after a restart on another host, where it ended with 0. The first write through each descriptor walks its path once,

@@ -8,3 +8,7 @@ A tester of stop and resume, a model, found it by reading.
 - **Remaining.** An image with an input log still has no such checks, because the log may move its files.
 - **Cost.** None measured.
 - **Test.** `trial_restore_omits_only_the_restored_paths` in `tests/resume/refusal_test.py`.
+
+**The fix refused a resume on the same hosts** (`trial_refuses_open_output_on_own_host`, by the tester of snapshots and files, a model). One node runs the trials of all ranks, so it
+refused each output that was open on another host's own disk. A program that rotates no file had always been refused like that. The trial of a snapshot now omits the files of
+other hosts; that of a move still checks them. The cost: if such a host has rebooted or is absent, its rank fails only after the rollback. A trial on each rank's own node would avoid that, and was not tried.

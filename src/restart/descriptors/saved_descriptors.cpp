@@ -310,6 +310,8 @@ void OpenDescriptors::check_files() const {
         is_scratch_path(saved.location.path) || is_restored_path(saved.location.path)) {
       continue;
     }
+    // One node runs the trials of all ranks, and this rank may return to the host of its file.
+    if (is_snapshot_trial() && is_on_other_host(saved.location)) continue;
     std::string failure;
     const long opened = open_located_file(saved.location, "", saved.flags, failure);
     if (opened < 0) fail_replay(FixedMessage("{}", failure));

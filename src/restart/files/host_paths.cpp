@@ -3,8 +3,10 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cstring>
 #include <filesystem>
+#include <map>
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_location.h"
@@ -33,11 +35,14 @@ struct HostIdentity {
   bool operator==(const HostIdentity&) const = default;
 };
 
-HostIdentity read_host_identity() {
+// It is zero for an absent path.
+FileIdentity read_path_identity(const char* path) {
   struct stat status {};
-  call_kernel(SYS_stat, "/", &status);
-  return {read_host_id(), get_identity(status)};
+  call_kernel(SYS_lstat, path, &status);
+  return get_identity(status);
 }
+
+HostIdentity read_host_identity() { return {read_host_id(), read_path_identity("/")}; }
 
 bool contains_host_change(std::span<const std::byte> records) {
   for (CallRecord record; !records.empty(); records = records.subspan(record.get_total_size())) {
@@ -58,7 +63,15 @@ class HostPaths final : public ProcessResource {
   }
   bool detect_host_change(bool is_change_logged) {
     is_on_other_host_ |= is_change_logged || read_host_identity() != first_identity_;
+    // The log does not identify that host.
+    if (is_change_logged) shared_volumes_->clear();
     return is_on_other_host_;
+  }
+  bool is_on_shared_volume(const std::string& path) const {
+    return std::ranges::any_of(*shared_volumes_, [&](const auto& volume) {
+      return is_within_directory(path, volume.first) &&
+             read_path_identity(path.c_str()).device == volume.second.device;
+    });
   }
   // It stays true after a return to the first host.
   bool is_on_other_host() const { return is_on_other_host_; }
@@ -93,6 +106,8 @@ class HostPaths final : public ProcessResource {
   PathClassifier* classifier_ = nullptr;
   // A classifier without a recorder.
   PathClassifier* predictor_ = nullptr;
+  // The common directories that have had one identity on all hosts, which have had one boot ID.
+  std::map<std::string, FileIdentity>* shared_volumes_ = nullptr;
   CommonPathRecorder recorder_;
   SubprocessTracer tracer_;
   bool has_common_directories_ = false;
@@ -109,6 +124,11 @@ constinit SetupPaths setup_paths;
 void HostPaths::record_first_host(FirstHost first_host) {
   first_identity_ = present_identity_ = read_host_identity();
   const bool has_common_directories = !first_host.common_directories.empty();
+  shared_volumes_ = new std::map<std::string, FileIdentity>;
+  for (const std::string& directory : first_host.common_directories) {
+    const FileIdentity identity = read_path_identity(directory.c_str());
+    if (identity != FileIdentity{}) shared_volumes_->emplace(directory, identity);
+  }
   predictor_ = new PathClassifier(first_host, changed_paths);
   classifier_ = new PathClassifier(std::move(first_host), changed_paths, &recorder_);
   has_common_directories_ = has_common_directories;
@@ -122,6 +142,10 @@ void HostPaths::restore_state(ReplayMode mode) {
   if (is_on_other_host_) changed_paths.mark_changes_missing();
   const HostIdentity checkpoint_identity = std::exchange(present_identity_, read_host_identity());
   if (is_on_other_host_ && present_identity_ != checkpoint_identity) mark_outputs_on_earlier_host();
+  std::erase_if(*shared_volumes_, [this](const auto& volume) {
+    return present_identity_.boot_id != first_identity_.boot_id ||
+           read_path_identity(volume.first.c_str()) != volume.second;
+  });
   for (PathClassifier* const classifier : {classifier_, predictor_})
     classifier->set_scratch_directory(scratch_root != nullptr ? *scratch_root : "");
 }
@@ -225,6 +249,8 @@ void record_displaced_call(long number, const SystemCallArguments& arguments) {
 bool is_common_path(std::string_view path) {
   return host_paths.get_classifier().is_common_path(path);
 }
+
+bool is_on_shared_volume(const std::string& path) { return host_paths.is_on_shared_volume(path); }
 
 void record_displaced_gap() {
   host_paths.record_displaced_start();

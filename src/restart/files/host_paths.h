@@ -23,6 +23,9 @@ std::optional<FixedMessage> check_working_directory();
 
 // See PathClassifier::is_common_path().
 bool is_common_path(std::string_view path);
+// Whether `path` exists in a common directory that has been one and the same directory on all hosts
+// of the rank, like a volume that the containers of one machine share.
+bool is_on_shared_volume(const std::string& path);
 // Returns what check_host_path() would report for `argument` on another host. It records nothing.
 std::optional<FixedMessage> predict_violation(const PathArgument& argument);
 

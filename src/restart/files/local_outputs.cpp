@@ -37,7 +37,8 @@ void access_local_outputs(Function&& function) {
 // Libraries keep what they can compute again below `.cache`, as the XDG specification says.
 bool is_disposable_path(const std::string& path) {
   return is_exempt_path(path) || is_transient_path(path) ||
-         path.find("/.cache/") != std::string::npos;
+         path.find("/.cache/") != std::string::npos ||
+         path.find("/__pycache__/") != std::string::npos;
 }
 
 }  // namespace
@@ -91,6 +92,7 @@ void check_local_outputs(bool is_exiting) {
     for (const auto& [path, output] : outputs) {
       if (!output.is_on_earlier_host) continue;
       if (!output.is_host_local && is_common_path(path)) continue;
+      if (is_on_shared_volume(path)) continue;
       is_final = is_final || !is_common_path(path);
       if (lost_count++ == 0) first_path = path.c_str();
     }

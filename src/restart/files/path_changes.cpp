@@ -5,6 +5,7 @@
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/scratch_root.h"
+#include "restart/files/local_outputs.h"
 #include "restart/files/saved_mappings.h"
 #include "restart/log/attachment.h"
 #include "restart/process/translated_calls.h"
@@ -312,6 +313,9 @@ Bytes repeat_path_call(const CallRecord& record) {
   auto attachment = decode_attachment<PathAttachment>(record);
   const bool is_intent = record.kind == CallRecordKind::intent;
   record_input_removal(attachment.mapped_path, attachment.mapped_status);
+  // This host may lack the directory to which the call's own path is relative.
+  if (!is_intent && attachment.target.empty() && !attachment.removed_file.path.empty())
+    remove_local_outputs(attachment.removed_file.path);
   for (SavedDescriptor& saved : attachment.descriptors) {
     // This process or an earlier successor may have linked the file that it had rebuilt.
     const bool is_new_link = is_intent && !saved.is_unlinked;

@@ -1,0 +1,14 @@
+/* Rank 1 writes and closes "volume/result". */
+#include <stdio.h>
+
+#include "stop_file.h"
+
+int main(void) {
+  tdm_init_worker(0);
+  if (tdm_get_rank() == 1) {
+    FILE* file = fopen("volume/result", "w");
+    if (file == NULL || fputs("depth 3\n", file) < 0 || fclose(file) != 0) return 3;
+  }
+  wait_for_stop_file();
+  tdm_finalize_worker();
+}
