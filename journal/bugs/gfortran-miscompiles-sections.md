@@ -19,4 +19,13 @@ The last needs seven functions that the compiler exports without a header, but n
 
 **Remaining.** A module without the plugin, and the pointer form for a component of a derived type or a part of a complex number.
 
-**Tests.** The finding, `CompilerSupport.MiscompiledSectionsAreRefused` and `CompilerSupport.TransferOfAComponentIsRight`.
+**Variants that the checks missed** (`fortran_nested_component_pointer_is_miscompiled`, from the tester of snapshots and files, a model). Both gave a wrong sum with status 0.
+For `model%cells%depth`, gfortran passes the descriptor of `model%cells` itself, and the check accepted only temporary descriptors. It now compares the element types of every descriptor argument.
+The associate name of `SELECT RANK` is an artificial variable, which the check of strides skipped. It is now recognized by its name. The first guess, a pointer to a descriptor, was wrong.
+These two changes were run with release 12 only. The same tester's `fortran_component_section_is_miscompiled` is open.
+
+**Open regression** (`fortran_transfer_of_substrings_crashes`, from the same tester). For `(table%names(:)(1:n))` with a deferred length, gfortran 12 copies into a temporary of length 0 with a null address.
+Concatenation with an empty string does not compile, and an array constructor gives wrong characters. Refusing all deferred lengths would break `names(:)(1:n)` of a plain variable, which the parentheses make right,
+and no exported function was found that tells the two apart. The repair stays, because without it a proper substring gives wrong characters with status 0.
+
+**Tests.** The findings, `CompilerSupport.MiscompiledSectionsAreRefused` and `CompilerSupport.TransferOfAComponentIsRight`.

@@ -52,9 +52,8 @@ tree build_gap_test(tree descriptor) {
 
 // For `cells%depth`, a pointer argument gets the descriptor of `cells`.
 void check_element_type(gimple* call, tree argument, tree dummy_type) {
-  if (TREE_CODE(argument) != ADDR_EXPR || !has_name_prefix(TREE_OPERAND(argument, 0), "parm."))
-    return;
-  const char* const actual_name = find_element_type_name(TREE_TYPE(TREE_OPERAND(argument, 0)));
+  if (!POINTER_TYPE_P(TREE_TYPE(argument))) return;
+  const char* const actual_name = find_element_type_name(TREE_TYPE(TREE_TYPE(argument)));
   const char* const dummy_name = find_element_type_name(dummy_type);
   if (actual_name == nullptr || dummy_name == nullptr || strstr(actual_name, "(kind=") != nullptr ||
       strcmp(actual_name, "unknown") == 0 || strstr(dummy_name, "(kind=") == nullptr) {
@@ -105,8 +104,15 @@ tree find_descriptor(tree reference) {
                                                                                    : NULL_TREE;
 }
 
+// The associate name of SELECT RANK is an artificial variable, such as __tmp_REAL_8_rank_1.
+bool is_select_rank_name(tree descriptor) {
+  return has_name_prefix(descriptor, "__tmp_") &&
+         strstr(IDENTIFIER_POINTER(DECL_NAME(descriptor)), "_rank_") != nullptr;
+}
+
 // This includes the arrays of a BLOCK construct, which are packed unless they are contiguous.
 bool is_associate_name(tree descriptor) {
+  if (is_select_rank_name(descriptor)) return true;
   return !DECL_ARTIFICIAL(descriptor) && !is_global_var(descriptor) &&
          !chain_member(descriptor, BLOCK_VARS(DECL_INITIAL(current_function_decl)));
 }
