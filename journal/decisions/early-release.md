@@ -87,7 +87,15 @@ made most releases wait. The worker also spent 0.5 to 10 ms under the lock on ha
 
 A message that tells later holders of an acknowledgement would end their pending suffixes sooner. It was not built: with 1 kB each, the limit of 16 KiB stalls a chain at most once in 16 handovers.
 
+## The independent check
+
+The tester of this part, a model, recorded 211 jobs with 796 faults, most of them in the middle of a chain of handovers. They had 375,488 updates, at least 173,931 early releases and 152 restored suffixes.
+No commit was lost, repeated or partial, and all 29,837 output lines were exact. 53 reads saw a discarded write, all in processes that failed with its writer before any effect.
+With all backups stopped, each of 52 kinds of effect waited or got no early grant. Only 21 of the jobs ran the landed code, and the others three earlier states of it. None used Fortran, Python or tiled arrays.
+
 ## Measurements
+
+The final ones are in [global-lock.md](../measurements/global-lock.md).
 
 The flood benchmark with `--global-counter` at 48 GB, on 64 real machines with 256 workers. These are single runs of 14 steps or so, on different groups of machines.
 

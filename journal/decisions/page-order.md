@@ -48,3 +48,9 @@ They are instead invalidated by the next grant, like any page that another rank 
 
 Storing node pages would have needed a third format version. The parts keep view pages, and the manifest has the row size as a hint that
 earlier releases ignore. A change of one node block then copies up to 64 view blocks for a running snapshot.
+
+## Why it is off
+
+At 48 GB it [shortened the step](../measurements/global-lock.md#ordinary-regions-with-shared-pages) from 15.1 to 6.9 s. The tester of this part, a model, found no wrong result in 149 jobs with kills, drains,
+eviction, exports and resumes. Seven of those ended at their memory limit, a timeout or a refused resume. It did not try Fortran, Python, latency or the offsets of `--summary`.
+With the switch on, seven test suites passed but for the two tests of its default. The restart, resume and fault suites and the findings have not run with it, and should before it becomes the default.

@@ -65,8 +65,8 @@ struct NodeOptions {
   uint64_t base_address = uint64_t{1} << 45;
   StencilPolicy stencil_policy = StencilPolicy::if_faster;
   // Column strips in ordinary regions get a PageOrder, which cuts the time of the protocol thread
-  // to a half or less. It is off by default until independent tests have failed to break it. Turn
-  // it on for such strips; see journal/decisions/page-order.md.
+  // to a half or less. It is off by default because the restart, resume and fault tests have not
+  // run with it. Turn it on for such strips; see journal/decisions/page-order.md.
   bool reorders_pages = false;
   RestartOptions restart;
   // The caller of run_node() has called reserve_signal() for the signals of these two.
