@@ -111,6 +111,16 @@ TEST_F(CompilerSupport, MiscompiledSectionsAreRefused) {
   EXPECT_THAT(output, testing::MatchesRegex("(26 26 14 34 34 34[[:space:]]*1\n1\n1\n){2}1\n"));
 }
 
+TEST_F(CompilerSupport, PointerToAComponentHasItsElements) {
+  EXPECT_EQ(run_with_installation(R"sh(
+    for option in -O0 "-O2 -fchecking -fcheck=bounds"; do
+      gfortran $option -fopenmp "$tests/bindings/compilers/component_sections.f90" \
+        $(pkg-config --cflags --libs tidemark-fortran)
+      ./a.out && echo passed
+    done)sh"),
+            "passed\npassed\n");
+}
+
 TEST_F(CompilerSupport, TransferOfAComponentIsRight) {
   EXPECT_EQ(run_with_installation(R"sh(
     gfortran -O2 -flto "$tests/bindings/compilers/transfers.f90" \

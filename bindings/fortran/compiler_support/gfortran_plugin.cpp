@@ -287,9 +287,11 @@ int plugin_init(plugin_name_args* plugin, plugin_gcc_version* version) {
   lang_hooks.handle_option(OPT_fcheck_, "array-temps", 1, 0, UNKNOWN_LOCATION, nullptr);
   // That optimization would copy every noncontiguous argument, without a warning.
   flag_repack_arrays = 0;
-  register_pass_info passes[] = {{new ArgumentMemoryPass, "ssa", 1, PASS_POS_INSERT_AFTER},
-                                 {new ArgumentCopyPass, "cfg", 1, PASS_POS_INSERT_BEFORE},
-                                 {create_section_check_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE}};
+  register_pass_info passes[] = {
+      {new ArgumentMemoryPass, "ssa", 1, PASS_POS_INSERT_AFTER},
+      {new ArgumentCopyPass, "cfg", 1, PASS_POS_INSERT_BEFORE},
+      {create_section_check_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE},
+      {create_component_stride_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE}};
   for (register_pass_info& pass : passes)
     register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   register_callback(plugin->base_name, PLUGIN_START_UNIT, repair_transfer, nullptr);

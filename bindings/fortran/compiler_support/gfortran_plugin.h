@@ -51,7 +51,33 @@ inline tree get_base_pointer(tree reference) {
 
 inline tree build_text(const char* text) { return build_string_literal(strlen(text) + 1, text); }
 
-// It precedes the control flow graph.
+// Returns the "real(kind=8)" of a descriptor with the name "array02_real(kind=8)", or null.
+inline const char* find_element_type_name(tree type) {
+  tree name = TREE_CODE(type) == RECORD_TYPE ? TYPE_IDENTIFIER(type) : NULL_TREE;
+  if (name == NULL_TREE || !has_name_prefix(TYPE_FIELDS(type), "data")) return nullptr;
+  const char* const text = IDENTIFIER_POINTER(name);
+  const char* const separator = strchr(text, '_');
+  return strncmp(text, "array", 5) == 0 && separator != nullptr ? separator + 1 : nullptr;
+}
+
+inline tree build_member(tree record, const char* name) {
+  tree field = TYPE_FIELDS(TREE_TYPE(record));
+  while (!has_name_prefix(field, name)) field = DECL_CHAIN(field);
+  return build3(COMPONENT_REF, TREE_TYPE(field), unshare_expr(record), field, NULL_TREE);
+}
+
+// These two take the member `dim` of a descriptor.
+inline int count_dimensions(tree dimensions) {
+  return tree_to_shwi(TYPE_MAX_VALUE(TYPE_DOMAIN(TREE_TYPE(dimensions)))) + 1;
+}
+
+inline tree build_dimension(tree dimensions, int index) {
+  return build4(ARRAY_REF, TREE_TYPE(TREE_TYPE(dimensions)), unshare_expr(dimensions),
+                ssize_int(index), NULL_TREE, NULL_TREE);
+}
+
+// These two precede the control flow graph.
 opt_pass* create_section_check_pass();
+opt_pass* create_component_stride_pass();
 // For PLUGIN_START_UNIT, which precedes the parser.
 void repair_transfer(void* event_data, void* user_data);

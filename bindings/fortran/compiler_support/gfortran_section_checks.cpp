@@ -1,22 +1,7 @@
-// gfortran passes two forms of section wrongly, with any memory. This pass turns those into errors.
+// gfortran passes three forms of section wrongly, with any memory. This pass makes them errors.
 #include "gfortran_plugin.h"
 
 namespace {
-
-// Returns the "real(kind=8)" of a descriptor with the name "array02_real(kind=8)", or null.
-const char* find_element_type_name(tree type) {
-  tree name = TREE_CODE(type) == RECORD_TYPE ? TYPE_IDENTIFIER(type) : NULL_TREE;
-  if (name == NULL_TREE || !has_name_prefix(TYPE_FIELDS(type), "data")) return nullptr;
-  const char* const text = IDENTIFIER_POINTER(name);
-  const char* const separator = strchr(text, '_');
-  return strncmp(text, "array", 5) == 0 && separator != nullptr ? separator + 1 : nullptr;
-}
-
-tree build_member(tree record, const char* name) {
-  tree field = TYPE_FIELDS(TREE_TYPE(record));
-  while (!has_name_prefix(field, name)) field = DECL_CHAIN(field);
-  return build3(COMPONENT_REF, TREE_TYPE(field), unshare_expr(record), field, NULL_TREE);
-}
 
 // Whether the array of `descriptor` has elements, and their strides leave gaps between them.
 tree build_gap_test(tree descriptor) {
@@ -31,10 +16,8 @@ tree build_gap_test(tree descriptor) {
   tree rank = read_index(build_member(descriptor, "dtype"), "rank");
   tree has_gap = boolean_false_node;
   tree size = ssize_int(1);
-  const int last_index = tree_to_shwi(TYPE_MAX_VALUE(TYPE_DOMAIN(TREE_TYPE(dimensions))));
-  for (int index = 0; index <= last_index; ++index) {
-    tree dimension = build4(ARRAY_REF, TREE_TYPE(TREE_TYPE(dimensions)), dimensions,
-                            ssize_int(index), NULL_TREE, NULL_TREE);
+  for (int index = 0; index < count_dimensions(dimensions); ++index) {
+    tree dimension = build_dimension(dimensions, index);
     tree extent = size_binop(
         PLUS_EXPR, ssize_int(1),
         size_binop(MINUS_EXPR, read_index(dimension, "ubound"), read_index(dimension, "lbound")));
@@ -50,13 +33,27 @@ tree build_gap_test(tree descriptor) {
   return unshare_expr(combine(TRUTH_AND_EXPR, has_elements, has_gap));
 }
 
+bool is_derived_type_name(const char* name) {
+  return name != nullptr && strstr(name, "(kind=") == nullptr && strcmp(name, "unknown") != 0;
+}
+
+// Whether `value` is the address of the virtual table of an intrinsic type.
+bool is_intrinsic_type_table(tree value) {
+  if (TREE_CODE(value) != ADDR_EXPR) return false;
+  for (const char* prefix : {"__vtab_REAL_", "__vtab_INTEGER_", "__vtab_COMPLEX_",
+                             "__vtab_LOGICAL_", "__vtab_CHARACTER_"}) {
+    if (has_name_prefix(TREE_OPERAND(value, 0), prefix)) return true;
+  }
+  return false;
+}
+
 // For `cells%depth`, a pointer argument gets the descriptor of `cells`.
 void check_element_type(gimple* call, tree argument, tree dummy_type) {
   if (!POINTER_TYPE_P(TREE_TYPE(argument))) return;
   const char* const actual_name = find_element_type_name(TREE_TYPE(TREE_TYPE(argument)));
   const char* const dummy_name = find_element_type_name(dummy_type);
-  if (actual_name == nullptr || dummy_name == nullptr || strstr(actual_name, "(kind=") != nullptr ||
-      strcmp(actual_name, "unknown") == 0 || strstr(dummy_name, "(kind=") == nullptr) {
+  if (!is_derived_type_name(actual_name) || dummy_name == nullptr ||
+      strstr(dummy_name, "(kind=") == nullptr) {
     return;
   }
   error_at(gimple_location(call),
@@ -135,6 +132,7 @@ class SectionChecker {
   void visit_assignment(gimple* statement) {
     tree target = gimple_assign_lhs(statement);
     tree value = gimple_assign_rhs1(statement);
+    if (TREE_CODE(target) == COMPONENT_REF) visit_container_member(statement, target, value);
     tree descriptor = find_descriptor(value);
     if (descriptor != NULL_TREE &&
         (is_associate_name(descriptor) || associate_sections_.contains(descriptor))) {
@@ -147,6 +145,19 @@ class SectionChecker {
     element_pointers_.add(target);
     descriptor = find_descriptor(target);
     if (has_name_prefix(descriptor, "parm.")) associate_sections_.add(descriptor);
+  }
+
+  // For `cells%depth`, a class(*) argument gets the component's type and the descriptor of `cells`.
+  void visit_container_member(gimple* statement, tree member, tree value) {
+    tree container = TREE_OPERAND(member, 0);
+    if (!has_name_prefix(container, "class.")) return;
+    if (is_intrinsic_type_table(value)) intrinsic_containers_.add(container);
+    const char* const type_name = find_element_type_name(TREE_TYPE(value));
+    if (!intrinsic_containers_.contains(container) || !is_derived_type_name(type_name)) return;
+    error_at(gimple_location(statement),
+             "gfortran would pass the first component of type %qs to this polymorphic argument; "
+             "associate a pointer with the component, and pass that",
+             type_name);
   }
 
   void visit_call(gimple_stmt_iterator& iterator) {
@@ -169,6 +180,8 @@ class SectionChecker {
   // They point into an associate name.
   hash_set<tree> element_pointers_;
   hash_set<tree> associate_sections_;
+  // The temporaries for class(*) arguments of an intrinsic type.
+  hash_set<tree> intrinsic_containers_;
 };
 
 struct SectionCheckPass : gimple_opt_pass {

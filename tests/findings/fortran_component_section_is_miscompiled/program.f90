@@ -14,8 +14,10 @@ program pass_depths
   call get_command_argument(1, form)
   cells = [(cell(index, 10 * index), index=1, 4)]
   select case (form)
+#ifdef HAS_POLYMORPHIC_FORM
   case ('polymorphic')
     call print_polymorphic(cells(2:3)%depth)
+#endif
   case ('associate')
     associate (depths => cells%depth)
       call print_pointer(depths(2:3))
