@@ -1,10 +1,16 @@
 # Many locked files make a restart or a resume unverified
 
 Findings: `many_locked_files_make_restart_unverified` and `many_locked_files_make_resume_unverified`, by the tester of
-stress and limits (a model). It is open.
+stress and limits (a model).
 
 - **Symptom.** Each rank writes its own files under `flock`. After 12,500 files per node a crash, and after 128 per rank
   a resume, ends with 1 and a message about a common directory that the job lacks.
-- **Cause, from reading.** The keys of locks are never removed. They overflow the node's `PathUseTable` or the bound of
+- **Cause.** The keys of locks are never removed. They overflow the node's `PathUseTable` or the bound of
   `summarize_path_uses`, which then record `kAnyPathKey`. `record_restored_lock` always inserts a write of that key.
-- **Fix.** None was tried. Each finding's `FINDING.md` has a proposal.
+- **Fix.** A lock is free only from its holder's failure to the restore, and the holder reports that with its next arrival at a barrier. So an access
+  can conflict only for a few barriers, and then it expires in the node, the rank's record, the barrier's tree and the snapshot's summary. A restored lock stays for good,
+  because another rank's access may be lost with its node and be repeated later. The uses pass through a queue that the node empties, and a rank waits while it is full, so locks need no wildcard.
+  A summary has one only for a lock that was restored within the last barriers, which no arrival may have carried yet.
+- **Rejected.** A larger table. The root of the tree would hold every lock of the job, and get all of them again in each epoch.
+- **Cost.** A rank that takes a file lock in each step adds one log entry per step, and its keys to the barrier's arrival. A job without barriers keeps its keys.
+- **Tests.** The findings, and the cases on locks in `tests/protocol/path_use_tests.cpp`. The simulator has no file locks.

@@ -11,7 +11,8 @@ constexpr int kKeyShift = kRankBitCount + 2;
 constexpr uint64_t kFirstHashedKey = 4;
 // The keys of paths are below it.
 constexpr uint64_t kFirstLockKey = uint64_t{3} << (62 - kKeyShift);
-constexpr uint64_t kLockedInodeCount = uint64_t{1} << (61 - kKeyShift);
+constexpr uint64_t kLockedFileCount = uint64_t{1} << (61 - kKeyShift);
+constexpr size_t kMaxQueueProbeCount = 64;
 constexpr uint32_t kMaxCountPerKind = 25'000;
 static_assert(4 * kMaxCountPerKind + 10'000 < PathUseTable::kSlotCount);
 
@@ -20,6 +21,8 @@ uint64_t pack_entry(PathUseTable::Entry entry) {
          to_index(entry.rank);
 }
 
+size_t hash_slot_value(uint64_t value) { return value * 0x9e3779b97f4a7c15 >> 32; }
+
 }  // namespace
 
 PathKey compute_path_key(std::string_view path, PathAspect aspect) {
@@ -27,14 +30,13 @@ PathKey compute_path_key(std::string_view path, PathAspect aspect) {
   return PathKey{kFirstHashedKey + hash + to_index(aspect)};
 }
 
-PathKey compute_lock_key(uint64_t inode, bool is_exclusive) {
-  // The modulus is odd, so that the high bits count too.
-  return PathKey{kFirstLockKey + inode % (kLockedInodeCount - 1) * 2 + (is_exclusive ? 1 : 0)};
+PathKey compute_lock_key(uint64_t file_id, bool is_exclusive) {
+  return PathKey{kFirstLockKey + file_id % kLockedFileCount * 2 + (is_exclusive ? 1 : 0)};
 }
 
-bool is_lock_key(PathKey key) {
-  return key == kSubprocessLockKey || to_index(key) >= kFirstLockKey;
-}
+bool is_lock_key(PathKey key) { return key == kSubprocessLockKey || is_locked_file_key(key); }
+
+bool is_locked_file_key(PathKey key) { return to_index(key) >= kFirstLockKey; }
 
 bool is_bytecode_cache(std::string_view path) {
   return path.ends_with("/__pycache__") || path.find("/__pycache__/") != std::string_view::npos;
@@ -46,8 +48,7 @@ PathUseTable::Entry PathUseTable::unpack_entry(uint64_t value) {
 }
 
 size_t PathUseTable::find_slot(uint64_t value) const {
-  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-  size_t index = (value * kMultiplier >> 32) % kSlotCount;
+  size_t index = hash_slot_value(value) % kSlotCount;
   for (uint64_t slot = 0; (slot = slots_[index]) != 0 && slot != value;)
     index = (index + 1) % kSlotCount;
   return index;
@@ -58,12 +59,25 @@ bool PathUseTable::insert_entry(Entry entry) {
   while (true) {
     std::atomic<uint64_t>& slot = slots_[find_slot(value)];
     if (slot == value) return true;
-    if (is_full(entry.kind) && entry.key != kAnyPathKey) return false;
+    if (is_full(entry.kind) && to_index(entry.key) >= kFirstHashedKey) return false;
     if (uint64_t empty = 0; slot.compare_exchange_strong(empty, value)) break;
   }
   ++counts_[to_index(entry.kind)];
   if (entry.kind != PathUseKind::change) ++version_;
   return true;
+}
+
+bool PathUseTable::try_queue_entry(Entry entry) {
+  const uint64_t value = pack_entry(entry);
+  bool is_queued = false;
+  for (size_t count = 0; count < kMaxQueueProbeCount && !is_queued; ++count) {
+    std::atomic<uint64_t>& slot =
+        queue_slots_[(hash_slot_value(value) + count) % queue_slots_.size()];
+    uint64_t previous = 0;
+    is_queued = slot.compare_exchange_strong(previous, value) || previous == value;
+  }
+  has_queued_entries_ = true;
+  return is_queued;
 }
 
 bool PathUseTable::is_full(PathUseKind kind) const {

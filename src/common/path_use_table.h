@@ -32,10 +32,12 @@ inline constexpr PathKey kLinkedFileKey{2};
 inline constexpr PathKey kSubprocessLockKey{3};
 // `path` is absolute, and has no symbolic links.
 PathKey compute_path_key(std::string_view path, PathAspect aspect);
-// The key of the locks of a file, or with `is_exclusive` that of its exclusive locks. To take a
-// lock is an `access`, and to take it again in a restore is a `write`.
-PathKey compute_lock_key(uint64_t inode, bool is_exclusive);
+// The key of the locks of the file with the hash `file_id`, or with `is_exclusive` that of its
+// exclusive locks. To take a lock is an `access`, and to take it again in a restore is a `write`.
+PathKey compute_lock_key(uint64_t file_id, bool is_exclusive);
 bool is_lock_key(PathKey key);
+// Whether it is a result of compute_lock_key().
+bool is_locked_file_key(PathKey key);
 
 // Python validates each such file against its source, and ignores a failure to write it.
 bool is_bytecode_cache(std::string_view path);
@@ -56,9 +58,10 @@ class PathUseTable {
     // It is 0 for a change.
     Rank rank{};
   };
-  static constexpr size_t kSlotCount = 120'000;
+  static constexpr size_t kSlotCount = 112'000;
 
-  // Returns false if the table has no room for this kind. There is always room for kAnyPathKey.
+  // Returns false if the table has no room for this kind. There is always room for the constant
+  // keys.
   bool insert_entry(Entry entry);
   bool has_entry(Entry entry) const;
   bool is_full(PathUseKind kind) const;
@@ -72,6 +75,18 @@ class PathUseTable {
     }
   }
 
+  // The uses of locked files only pass through the table, so their number has no limit. Returns
+  // false if the caller must wait for take_queued_entries().
+  bool try_queue_entry(Entry entry);
+  // Removes each queued entry, and calls `function` with it.
+  template <class Function>
+  void take_queued_entries(Function function) {
+    if (!has_queued_entries_.exchange(false)) return;
+    for (std::atomic<uint64_t>& slot : queue_slots_) {
+      if (slot != 0) function(unpack_entry(slot.exchange(0)));
+    }
+  }
+
  private:
   static Entry unpack_entry(uint64_t value);
   // Returns the slot with `value`, or an empty one.
@@ -80,6 +95,8 @@ class PathUseTable {
   std::array<std::atomic<uint64_t>, kSlotCount> slots_{};
   std::array<std::atomic<uint32_t>, 4> counts_{};
   std::atomic<uint64_t> version_ = 0;
+  std::array<std::atomic<uint64_t>, 8192> queue_slots_{};
+  std::atomic<bool> has_queued_entries_ = false;
 };
 
 }  // namespace tidemark

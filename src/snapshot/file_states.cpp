@@ -18,7 +18,7 @@
 namespace tidemark {
 namespace {
 
-// The journal is listed once for this many files, and once for this many bytes.
+// The new records are loaded once for this many files, and once for this many bytes.
 constexpr size_t kMaxBatchFileCount = 256;
 constexpr size_t kMaxBatchSize = size_t{64} << 20;
 constexpr unsigned kMaxOpenCount = 100;
@@ -236,6 +236,19 @@ FileStates select_visible_states(FileStates states, FileScope scope) {
   return states;
 }
 
+FileStates select_common_files(const FileStates& states,
+                               const std::vector<std::string>& common_directories) {
+  FileStates selection{states.boot_id};
+  for (const std::string& directory : common_directories) {
+    const std::string prefix = std::filesystem::weakly_canonical(directory) / "";
+    for (auto file = states.files.lower_bound(prefix);
+         file != states.files.end() && file->first.starts_with(prefix); ++file) {
+      if (file->second.is_host_local) selection.files.insert(*file);
+    }
+  }
+  return selection;
+}
+
 FileStates read_visible_states(const std::filesystem::path& path, FileScope scope) {
   return select_visible_states(UndoDirectory::read_value<FileStates>(path), scope);
 }
@@ -348,7 +361,8 @@ FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_co
   return describe_files(journal, barrier_count, images, FileScope::all, kGenerationExtension);
 }
 
-void store_node_states(const UndoDirectory& journal, uint64_t barrier_count, ImageSet& images) {
+void store_node_states(const UndoDirectory& journal, uint64_t barrier_count,
+                       const std::vector<std::string>& common_directories, ImageSet& images) {
   const bool is_local_journal = is_host_local_path(journal.get_path());
   const FileStates states =
       describe_files(journal, barrier_count, images,
@@ -361,7 +375,13 @@ void store_node_states(const UndoDirectory& journal, uint64_t barrier_count, Ima
     image.disk_id = disk_id;
     image.states_name = name;
   }
-  if (!states.files.empty()) images.file_states = {encode_value(states)};
+  if (states.files.empty()) return;
+  const FileDescriptor entry = open_trusted_file(journal.get_path() / name);
+  images.state_files = {write_image_file(journal.get_snapshot_directory(), barrier_count, entry,
+                                         File(entry, name).get_size())};
+  FileStates inputs = select_common_files(states, common_directories);
+  std::erase_if(inputs.files, [](const auto& file) { return !file.second.is_input; });
+  if (!inputs.files.empty()) images.common_inputs = {encode_value(inputs)};
 }
 
 std::map<std::string, FileState> read_stored_states(const UndoDirectory& journal,
@@ -376,22 +396,14 @@ std::string find_changed_common_input(const UndoDirectory& journal, uint64_t bar
                                       const ImageSet& images,
                                       const std::vector<std::string>& common_directories) {
   std::vector<FileStates> all_states = read_all_states(journal, barrier_count);
-  for (const Bytes& encoding : images.file_states)
+  for (const Bytes& encoding : images.common_inputs)
     all_states.push_back(decode_value<FileStates>(encoding).value());
-  std::vector<std::string> directories;
-  directories.reserve(common_directories.size());
-  for (const std::string& directory : common_directories)
-    directories.push_back(std::filesystem::weakly_canonical(directory) / "");
   FileStates inputs;
   // An output differs between hosts, and find_changed_file() compares this host's own states.
   std::set<std::string> omitted_paths;
   const std::string boot_id = read_boot_id();
   for (const FileStates& states : all_states) {
-    for (const auto& [path, state] : states.files) {
-      const auto is_above = [&, &path = path](const std::string& directory) {
-        return path.starts_with(directory);
-      };
-      if (!state.is_host_local || std::ranges::none_of(directories, is_above)) continue;
+    for (const auto& [path, state] : select_common_files(states, common_directories).files) {
       if (!state.is_input || states.boot_id == boot_id) omitted_paths.insert(path);
       FileState& input = inputs.files[path] = state;
       // Each host has its own copy.
@@ -406,9 +418,16 @@ std::string find_changed_common_input(const UndoDirectory& journal, uint64_t bar
 std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
                               const ImageSet& images, FileScope scope) {
   FileStates states;
-  for (const Bytes& encoding : images.file_states)
-    states.files.merge(
-        select_visible_states(decode_value<FileStates>(encoding).value(), scope).files);
+  for (const ImageFileDescription& file : images.state_files) {
+    try {
+      const std::filesystem::path& directory = journal.get_snapshot_directory();
+      open_image_file(directory, file);
+      states.files.merge(read_visible_states(directory / file.file_name, scope).files);
+    } catch (const DamagedSnapshot&) {
+      // The coordinator has found an intact copy on another disk, which compares it.
+      continue;
+    }
+  }
   return compare_states(journal, barrier_count, states);
 }
 

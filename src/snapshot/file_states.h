@@ -49,14 +49,16 @@ FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_co
                                const ImageSet& images);
 // For the images of one node in a job on several hosts. Stores the states of the files that the
 // coordinator may not see or know. For a journal on this host's own disk, it completes `images`.
-void store_node_states(const UndoDirectory& journal, uint64_t barrier_count, ImageSet& images);
+void store_node_states(const UndoDirectory& journal, uint64_t barrier_count,
+                       const std::vector<std::string>& common_directories, ImageSet& images);
 
 // Returns the journal's states at a barrier, apart from those on the own disks of other hosts.
 std::map<std::string, FileState> read_stored_states(const UndoDirectory& journal,
                                                     uint64_t barrier_count);
 
-// These two say how one file differs from its state in the journal or in `images`, or return an
-// empty string. They ignore the own disks of other hosts.
+// These two say how one file differs from its state in the journal, or in those of the
+// ImageSet::state_files that the journal's disk has, or return an empty string. They ignore the own
+// disks of other hosts.
 std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
                               const SnapshotProcesses& processes, FileScope scope);
 std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/files.h"
+#include "snapshot/undo_heads.h"
+
 namespace tidemark {
 namespace {
 
@@ -18,21 +21,43 @@ bool is_at_or_below(std::string_view path, std::string_view ancestor) {
 }
 
 void JournalView::load_records() {
-  for (const UndoDirectory::Entry& entry : journal_.list_entries(".record", first_barrier_count_)) {
-    if (!loaded_entries_.insert(entry).second) continue;
-    const UndoRecord record = UndoDirectory::read_record(entry);
-    if (record.change_time_ns != 0 && entry.barrier_count >= barrier_count_) {
-      auto& first =
-          change_times_.try_emplace(record.identity, entry, record.change_time_ns).first->second;
-      first = std::min(first, {entry, record.change_time_ns});
-    }
-    if (record.action == UndoAction::restore_bytes) {
-      saved_ranges_[record.identity][entry] = {
-          record.offset, record.offset + std::ssize(record.bytes), record.file_size};
-    } else if (changes_name(record) && entry.barrier_count >= barrier_count_) {
-      name_records_[record.path][entry] = record;
+  // A head precedes the change, so a record that no head leads to yet has no effect.
+  revalidate_directory(journal_.get_path());
+  const bool has_heads = std::filesystem::exists(journal_.get_path() / kUndoHeadsName);
+  std::vector<UndoHead> heads =
+      has_heads ? UndoHeads(journal_).read_heads() : std::vector<UndoHead>();
+  if (!loaded_heads_) {
+    for (const UndoDirectory::Entry& entry : journal_.list_entries(".record", first_barrier_count_))
+      load_record(entry);
+  } else {
+    // This host may have cached the absence of a record that is older than the heads.
+    revalidate_directory(journal_.get_path());
+    loaded_heads_->resize(heads.size());
+    for (size_t rank = 0; rank < heads.size(); ++rank) {
+      for (UndoRecordId id = heads[rank].last_record; id != (*loaded_heads_)[rank].last_record &&
+                                                      id != UndoRecordId{} &&
+                                                      id.barrier_count >= first_barrier_count_;) {
+        id = load_record(journal_.get_record_entry(id));
+      }
     }
   }
+  loaded_heads_ = std::move(heads);
+}
+
+UndoRecordId JournalView::load_record(const UndoDirectory::Entry& entry) {
+  const UndoRecord record = UndoDirectory::read_record(entry);
+  if (record.change_time_ns != 0 && entry.barrier_count >= barrier_count_) {
+    auto& first =
+        change_times_.try_emplace(record.identity, entry, record.change_time_ns).first->second;
+    first = std::min(first, {entry, record.change_time_ns});
+  }
+  if (record.action == UndoAction::restore_bytes) {
+    saved_ranges_[record.identity][entry] = {
+        record.offset, record.offset + std::ssize(record.bytes), record.file_size};
+  } else if (changes_name(record) && entry.barrier_count >= barrier_count_) {
+    name_records_[record.path][entry] = record;
+  }
+  return record.previous;
 }
 
 JournalView::Location JournalView::locate_file(const std::string& path) const {

@@ -5,7 +5,7 @@
 
 #include <map>
 #include <optional>
-#include <set>
+#include <vector>
 
 #include "snapshot/undo_directory.h"
 
@@ -41,6 +41,8 @@ class JournalView {
         barrier_count_(barrier_count),
         first_barrier_count_(first_barrier_count) {}
 
+  // The first call lists the journal. A later one follows the ranks' heads to the new records, so
+  // its time does not depend on the number of earlier ones.
   void load_records();
   Location locate_file(const std::string& path) const;
   // Of all loaded records of the file, in ascending order.
@@ -53,10 +55,14 @@ class JournalView {
   void restore_bytes(InodeIdentity identity, int64_t offset, std::span<std::byte> bytes) const;
 
  private:
+  // Returns the ID of the rank's preceding record.
+  UndoRecordId load_record(const UndoDirectory::Entry& entry);
+
   const UndoDirectory journal_;
   const uint64_t barrier_count_;
   const uint64_t first_barrier_count_;
-  std::set<UndoDirectory::Entry> loaded_entries_;
+  // By rank, as they were before the last load.
+  std::optional<std::vector<UndoHead>> loaded_heads_;
   // The records since the barrier that change a name, by that name.
   std::map<std::string, std::map<UndoDirectory::Entry, UndoRecord>> name_records_;
   std::map<InodeIdentity, SavedRanges> saved_ranges_;

@@ -81,14 +81,15 @@ void LocalDisks::roll_back_disk(const RollbackRequest& request,
         {.manifest_name = request.manifest_name,
          .manifest = manifest,
          .needs_rollback = request.needs_rollback,
-         .stage = request.is_plan ? ProcessStage::plan : ProcessStage::own_disk,
+         .stage = request.stage,
          .has_other_journals = request.has_other_journals},
         [send_reply](const ProcessOutcome& outcome) {
           // Other disks may have been rolled back by now.
           send_reply(RollbackReply{outcome.error + outcome.damage, outcome.unverified_reason});
         });
   };
-  if (!request.needs_rollback) return start_rollback();
+  if (!request.needs_rollback || request.stage == ProcessStage::shared_files)
+    return start_rollback();
   epoch_recorder_.add_barriers(0, manifest.header.barrier_count, start_rollback);
 }
 

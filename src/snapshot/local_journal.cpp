@@ -62,21 +62,21 @@ DiskSurvey survey_disk(const UndoDirectory& journal, const DiskQuery& query) {
   DiskSurvey survey{.disk_id = read_disk_id(journal)};
   const fs::path manifest_path = snapshot_directory / query.manifest_name;
   if (fs::exists(manifest_path)) open_trusted_file(manifest_path);
-  const std::vector<RankImage> images = decode_image_set(query.image_set).images;
-  for (const RankImage& image : images) {
+  const ImageSet images = decode_image_set(query.image_set);
+  for (const RankImage& image : images.images) {
     if (image.disk_id == survey.disk_id && !fs::exists(journal.get_path() / image.states_name)) {
       survey.journal_damage =
           fmt::format("the undo journal {} of rank {} does not lead to barrier {}",
                       journal.get_path().string(), to_index(image.rank), query.barrier_count);
     }
-    for (const ImageFileDescription& file : {image.checkpoint, image.log}) {
-      if (file.size_bytes == 0 || !fs::exists(snapshot_directory / file.file_name)) continue;
-      try {
-        open_image_file(snapshot_directory, file);
-        survey.intact_images.insert(file.file_name);
-      } catch (const DamagedSnapshot& error) {
-        survey.damage[file.file_name] = error.what();
-      }
+  }
+  for (const ImageFileDescription& file : images.list_files()) {
+    if (!fs::exists(snapshot_directory / file.file_name)) continue;
+    try {
+      open_image_file(snapshot_directory, file);
+      survey.intact_images.insert(file.file_name);
+    } catch (const DamagedSnapshot& error) {
+      survey.damage[file.file_name] = error.what();
     }
   }
   survey.shared_marks = read_marks(journal, kRemoteExtension, query.barrier_count);

@@ -13,14 +13,10 @@ LocalRollback::LocalRollback(PeerCalls& calls, ProcessPreparer prepare_processes
       request_(std::move(request)),
       on_finished_(std::move(on_finished)) {
   // Only the build that has written the images can decode their description.
-  run_stage(ProcessStage::job, [this] { survey_disks(); });
-}
-
-void LocalRollback::run_stage(ProcessStage stage, std::function<void()> continuation) {
-  request_.stage = stage;
-  prepare_processes_(request_, [this, continuation](const ProcessOutcome& outcome) {
+  request_.stage = ProcessStage::job;
+  prepare_processes_(request_, [this](const ProcessOutcome& outcome) {
     add_outcome(outcome);
-    outcome_.is_failure() ? report_outcome() : continuation();
+    outcome_.is_failure() ? report_outcome() : survey_disks();
   });
 }
 
@@ -94,31 +90,30 @@ void LocalRollback::call_nodes(std::vector<NodeId> nodes, const PeerRequest& req
   });
 }
 
-void LocalRollback::plan_rollbacks() {
+void LocalRollback::run_disk_stage(ProcessStage stage, std::function<void()> continuation) {
   call_disks<RollbackReply>(
       RollbackRequest{request_.manifest_name, encode_manifest(request_.manifest),
-                      request_.needs_rollback, request_.has_other_journals, /*is_plan=*/true},
-      [this](const RollbackReply& reply) { add_outcome({.error = reply.error}); },
-      [this] { outcome_.is_failure() ? report_outcome() : roll_back_disks(); });
-}
-
-void LocalRollback::roll_back_disks() {
-  call_disks<RollbackReply>(
-      RollbackRequest{request_.manifest_name, encode_manifest(request_.manifest),
-                      request_.needs_rollback, request_.has_other_journals},
+                      request_.needs_rollback, request_.has_other_journals, stage},
       [this](const RollbackReply& reply) {
         add_outcome({.error = reply.error, .unverified_reason = reply.unverified_reason});
       },
-      [this] {
-        if (outcome_.is_failure()) return report_outcome();
-        const SnapshotHeader& header = request_.manifest.header;
-        if (request_.needs_rollback) {
-          spdlog::warn("continuing {} processes from barrier {}", header.worker_count,
-                       header.barrier_count);
-        }
-        if (!outcome_.unverified_reason.empty()) return report_outcome();
-        run_stage(ProcessStage::shared_files, [this] { finish_rollback(); });
-      });
+      [this, continuation] { outcome_.is_failure() ? report_outcome() : continuation(); });
+}
+
+void LocalRollback::plan_rollbacks() {
+  run_disk_stage(ProcessStage::plan, [this] { roll_back_disks(); });
+}
+
+void LocalRollback::roll_back_disks() {
+  run_disk_stage(ProcessStage::own_disk, [this] {
+    const SnapshotHeader& header = request_.manifest.header;
+    if (request_.needs_rollback) {
+      spdlog::warn("continuing {} processes from barrier {}", header.worker_count,
+                   header.barrier_count);
+    }
+    if (!outcome_.unverified_reason.empty()) return report_outcome();
+    run_disk_stage(ProcessStage::shared_files, [this] { finish_rollback(); });
+  });
 }
 
 // A mark must outlast the records that it announces.

@@ -27,7 +27,7 @@ class LocalRollback {
   void call_nodes(std::vector<NodeId> nodes, const PeerRequest& request,
                   const std::function<void(const Reply&)>& on_reply,
                   const std::function<void()>& on_last_reply);
-  void run_stage(ProcessStage stage, std::function<void()> continuation);
+  void run_disk_stage(ProcessStage stage, std::function<void()> continuation);
   void add_outcome(const ProcessOutcome& outcome);
   void report_outcome() const { on_finished_(outcome_); }
 

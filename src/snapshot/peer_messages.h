@@ -6,6 +6,7 @@
 
 #include "snapshot/epoch_record.h"
 #include "snapshot/part.h"
+#include "snapshot/process_request.h"
 
 namespace tidemark {
 
@@ -217,9 +218,8 @@ struct RollbackRequest {
   // As in ProcessRequest.
   bool needs_rollback = false;
   bool has_other_journals = false;
-  // It asks only for ProcessStage::plan.
-  bool is_plan = false;
-  TIDEMARK_FIELDS(manifest_name, manifest_text, needs_rollback, has_other_journals, is_plan)
+  ProcessStage stage = ProcessStage::plan;
+  TIDEMARK_FIELDS(manifest_name, manifest_text, needs_rollback, has_other_journals, stage)
 };
 
 // As in ProcessOutcome.

@@ -39,7 +39,8 @@ void ImageSet::merge_images(const ImageSet& other) {
     return;
   }
   images.insert(images.end(), other.images.begin(), other.images.end());
-  std::ranges::copy(other.file_states, std::back_inserter(file_states));
+  std::ranges::copy(other.state_files, std::back_inserter(state_files));
+  std::ranges::copy(other.common_inputs, std::back_inserter(common_inputs));
   path_uses.insert(other.path_uses.begin(), other.path_uses.end());
   std::ranges::copy(other.new_regions, std::back_inserter(new_regions));
   merge_result(unverified_result, other.unverified_result);
@@ -48,13 +49,19 @@ void ImageSet::merge_images(const ImageSet& other) {
     missing_reason = "the nodes run different builds of Tidemark";
 }
 
-std::vector<std::string> ImageSet::list_file_names() const {
-  std::vector<std::string> names;
+std::vector<ImageFileDescription> ImageSet::list_files() const {
+  std::vector<ImageFileDescription> files = state_files;
   for (const RankImage& image : images) {
     for (const ImageFileDescription* file : {&image.checkpoint, &image.log}) {
-      if (file->size_bytes != 0) names.push_back(file->file_name);
+      if (file->size_bytes != 0) files.push_back(*file);
     }
   }
+  return files;
+}
+
+std::vector<std::string> ImageSet::list_file_names() const {
+  std::vector<std::string> names;
+  for (const ImageFileDescription& file : list_files()) names.push_back(file.file_name);
   return names;
 }
 

@@ -51,17 +51,22 @@ struct ImageSet {
   uint64_t build_id = 0;
   // The result of summarize_path_uses() for each rank.
   std::set<PathUse> path_uses;
-  // For journals on the hosts' own disks: each node's encoded FileStates, which outlast its disk.
-  std::vector<Bytes> file_states;
+  // For journals on the hosts' own disks: a copy of each node's entry of FileStates. It is
+  // replicated like an image, so it outlasts the node's disk.
+  std::vector<ImageFileDescription> state_files;
+  // The encoded FileStates of the inputs in common directories among those, which every node needs.
+  std::vector<Bytes> common_inputs;
   // Ranks have mapped these between the release and their cuts. They have no pages yet.
   std::vector<Region> new_regions;
   // That of a rank at its cut.
   std::optional<UnverifiedResult> unverified_result;
-  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, path_uses, file_states,
-                  new_regions, unverified_result)
+  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, path_uses, state_files,
+                  common_inputs, new_regions, unverified_result)
 
   bool is_empty() const { return images.empty() && missing_reason.empty(); }
   void merge_images(const ImageSet& other);
+  // These two omit the empty files.
+  std::vector<ImageFileDescription> list_files() const;
   std::vector<std::string> list_file_names() const;
 };
 

@@ -17,7 +17,7 @@ enum class ProcessStage : uint8_t {
   plan,
   // Rolls back this node's journal, and compares its host's own files with their states.
   own_disk,
-  // Compares the files on shared file systems with their states.
+  // Compares the files on shared file systems with the states that this node's disk has.
   shared_files,
 };
 

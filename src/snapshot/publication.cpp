@@ -23,10 +23,8 @@ Publication::Publication(std::filesystem::path directory, const Manifest& manife
   std::ranges::copy(manifest.processes->file_names, std::back_inserter(part_names));
   missing_image_reason_ = manifest.processes->missing_reason;
   if (!manifest.processes->has_images() || manifest.is_directory_shared) return;
-  for (const RankImage& image : decode_image_set(manifest.processes->image_set).images) {
-    parts_.push_back(describe_image_copy(image.checkpoint));
-    parts_.push_back(describe_image_copy(image.log));
-  }
+  std::ranges::transform(decode_image_set(manifest.processes->image_set).list_files(),
+                         std::back_inserter(parts_), describe_image_copy);
 }
 
 PublishRequest Publication::build_request() const {

@@ -138,9 +138,7 @@ void RollbackPlanner::load_records() {
 
 void RollbackPlanner::require_record(UndoRecordId id) {
   if (id == UndoRecordId{} || id.barrier_count < barrier_count_) return;
-  const UndoDirectory::Entry entry{
-      id.barrier_count, id.number_plus_one - 1,
-      journal_.get_path() / fmt::format("{}-{}.record", id.barrier_count, id.number_plus_one - 1)};
+  const UndoDirectory::Entry entry = journal_.get_record_entry(id);
   if (!std::ranges::binary_search(plan_.steps, entry, {}, &RollbackStep::entry))
     report_damage(fmt::format("the undo record {} is missing", entry.path.string()));
 }

@@ -72,6 +72,11 @@ std::vector<UndoDirectory::Entry> UndoDirectory::list_entries(std::string_view e
   return entries;
 }
 
+UndoDirectory::Entry UndoDirectory::get_record_entry(UndoRecordId id) const {
+  const uint64_t number = id.number_plus_one - 1;
+  return {id.barrier_count, number, path_ / fmt::format("{}-{}.record", id.barrier_count, number)};
+}
+
 Bytes UndoDirectory::read_encoding(const fs::path& path) {
   const File file(open_trusted_file(path), path);
   uint64_t checksum = 0;

@@ -39,6 +39,8 @@ class UndoDirectory {
   void create_directory() const;
   // The files with `extension` from `first_barrier_count` on, in ascending order.
   std::vector<Entry> list_entries(std::string_view extension, uint64_t first_barrier_count) const;
+  // `id` must name a record.
+  Entry get_record_entry(UndoRecordId id) const;
   // These two throw DamagedSnapshot for a missing file or a wrong checksum.
   template <class Value>
   static Value read_value(const std::filesystem::path& path) {

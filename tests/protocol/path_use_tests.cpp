@@ -57,10 +57,13 @@ TEST(PathConflicts, RanksOnTheirFirstHostsHaveNone) {
             std::nullopt);
 }
 
+constexpr uint64_t kSnapshotBarrierCount = 100;
+
 // `earlier_uses` are those of one rank before a snapshot.
 std::optional<Rank> find_marked_rank_after_resume(const std::set<PathUse>& earlier_uses,
                                                   std::vector<PathUse> later_uses) {
-  std::ranges::copy(summarize_path_uses(earlier_uses), std::back_inserter(later_uses));
+  std::ranges::copy(summarize_path_uses(earlier_uses, kSnapshotBarrierCount),
+                    std::back_inserter(later_uses));
   return find_marked_rank(later_uses);
 }
 
@@ -77,7 +80,7 @@ TEST(PathConflicts, ManyAccessesBeforeASnapshotConflictWithEveryWrite) {
   std::set<PathUse> accesses;
   for (uint64_t key = 10; key < 1000; ++key)
     accesses.insert({PathKey{key}, PathUseKind::access, Rank{4}});
-  ASSERT_EQ(summarize_path_uses(accesses).size(), 1);
+  ASSERT_EQ(summarize_path_uses(accesses, kSnapshotBarrierCount).size(), 1);
   EXPECT_EQ(find_marked_rank_after_resume(accesses, {{kAnyPathKey, PathUseKind::write, Rank{5}}}),
             Rank{5});
 }
@@ -94,6 +97,62 @@ TEST(PathConflicts, RestoredLockConflictsOnlyWithAnotherRanksLockOfThatFile) {
   const UnverifiedResult conflict = finder.get_conflict().value_or(UnverifiedResult{});
   EXPECT_EQ(conflict.rank, Rank{1});
   EXPECT_THAT(conflict.reason, testing::HasSubstr("file lock (flock or fcntl) that rank 2"));
+}
+
+PathUse create_lock_use(uint64_t file_id, PathUseKind kind, uint32_t rank_index,
+                        uint64_t barrier_count) {
+  return {.key = compute_lock_key(file_id, /*is_exclusive=*/false),
+          .kind = kind,
+          .rank = Rank{rank_index},
+          .barrier_count = barrier_count};
+}
+
+TEST(PathConflicts, LockAccessExpiresUnlessItIsRepeated) {
+  PathConflictFinder finder;
+  for (const uint32_t rank_index : {1, 2, 3}) {
+    finder.add_use(create_lock_use(7, PathUseKind::access, rank_index, 10));
+    finder.add_use(create_lock_use(8, PathUseKind::access, rank_index, 10));
+  }
+  EXPECT_TRUE(finder.add_use(create_lock_use(8, PathUseKind::access, 2, 97)));
+  finder.remove_expired_uses(100);
+
+  finder.add_use(create_lock_use(7, PathUseKind::write, 1, 100));
+  EXPECT_FALSE(finder.get_conflict());
+  finder.add_use(create_lock_use(8, PathUseKind::write, 1, 100));
+  EXPECT_TRUE(finder.get_conflict());
+}
+
+TEST(PathConflicts, RestoredLockNeverExpires) {
+  PathConflictFinder finder;
+  finder.add_use(create_lock_use(7, PathUseKind::write, 1, 10));
+  finder.remove_expired_uses(100);
+  finder.add_use(create_lock_use(7, PathUseKind::access, 2, 100));
+  EXPECT_TRUE(finder.get_conflict());
+}
+
+std::set<PathUse> create_many_lock_accesses(uint64_t barrier_count) {
+  std::set<PathUse> accesses{{kSubprocessLockKey, PathUseKind::access, Rank{4}}};
+  for (uint64_t file_id = 0; file_id < 1000; ++file_id)
+    accesses.insert(create_lock_use(file_id, PathUseKind::access, 4, barrier_count));
+  return accesses;
+}
+
+TEST(PathConflicts, ManyLocksBeforeASnapshotConflictOnlyWithALockRestoredAtThatTime) {
+  const auto find_after_resume = [](uint64_t access_barrier_count, uint64_t write_barrier_count) {
+    const std::set<PathUse> writes = summarize_path_uses(
+        {create_lock_use(7, PathUseKind::write, 5, write_barrier_count)}, kSnapshotBarrierCount);
+    return find_marked_rank_after_resume(create_many_lock_accesses(access_barrier_count),
+                                         {writes.begin(), writes.end()});
+  };
+  EXPECT_EQ(find_after_resume(98, 99), Rank{5});
+  EXPECT_EQ(find_after_resume(98, 10), std::nullopt);
+  EXPECT_EQ(find_after_resume(10, 99), std::nullopt);
+}
+
+TEST(PathConflicts, SummaryOfManyLocksKeepsTheSubprocesses) {
+  EXPECT_EQ(find_marked_rank_after_resume(create_many_lock_accesses(99),
+                                          {{kSubprocessLockKey, PathUseKind::write, Rank{5}}}),
+            Rank{5});
 }
 
 }  // namespace

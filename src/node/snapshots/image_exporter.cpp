@@ -87,7 +87,7 @@ void ImageExporter::handle_cut(Rank rank, const SnapshotCut& cut, const StreamOf
   }
   entry->source.image.final_streams = streams;
   const CommitRecord& record = protocol_.get_replica(to_shard(rank)).get_record();
-  snapshot_->path_uses.merge(summarize_path_uses(record.path_uses));
+  snapshot_->path_uses.merge(summarize_path_uses(record.path_uses, snapshot_->barrier_count));
   if (record.unverified_reason)
     merge_result(snapshot_->unverified_result, UnverifiedResult{rank, *record.unverified_reason});
   if (entry->has_grant) {
@@ -155,21 +155,22 @@ void ImageExporter::advance_exports() {
 }
 
 void ImageExporter::write_local_states() {
-  disk_thread_.post_task_with_continuation([this, journal = snapshot_->journal,
-                                            images = snapshot_->images,
-                                            barrier_count = snapshot_->barrier_count,
-                                            weak_snapshot = std::weak_ptr(snapshot_)]() mutable {
-    try {
-      store_node_states(journal, barrier_count, images);
-    } catch (const std::exception& exception) {
-      if (images.missing_reason.empty()) images.missing_reason = exception.what();
-    }
-    return [this, images, weak_snapshot] {
-      if (weak_snapshot.expired()) return;
-      snapshot_->images = images;
-      report_part();
-    };
-  });
+  disk_thread_.post_task_with_continuation(
+      [this, journal = snapshot_->journal, images = snapshot_->images,
+       common_directories = options_.restart.common_directories,
+       barrier_count = snapshot_->barrier_count,
+       weak_snapshot = std::weak_ptr(snapshot_)]() mutable {
+        try {
+          store_node_states(journal, barrier_count, common_directories, images);
+        } catch (const std::exception& exception) {
+          if (images.missing_reason.empty()) images.missing_reason = exception.what();
+        }
+        return [this, images, weak_snapshot] {
+          if (weak_snapshot.expired()) return;
+          snapshot_->images = images;
+          report_part();
+        };
+      });
 }
 
 void ImageExporter::write_image(Rank rank, const Source& source) {

@@ -82,6 +82,9 @@ std::vector<PathUse> CommonDirectoryWatcher::take_new_uses() {
       new_uses_.push_back({entry.key, entry.kind, entry.rank, observer_});
     });
   }
+  table_.take_queued_entries([&](PathUseTable::Entry entry) {
+    new_uses_.push_back({entry.key, entry.kind, entry.rank, observer_});
+  });
   return std::exchange(new_uses_, {});
 }
 

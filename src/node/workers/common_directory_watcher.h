@@ -20,8 +20,9 @@ class CommonDirectoryWatcher {
   CommonDirectoryWatcher(const std::vector<std::string>& directories, Mapping table,
                          uint64_t observer);
 
-  // Returns each use once. The kernel queues an event before the call that caused it returns, so
-  // the result covers all completed changes. They are in the table too.
+  // Returns each use once, but that of a locked file again after each new lock. The kernel queues
+  // an event before the call that caused it returns, so the result covers all completed changes.
+  // They are in the table too.
   std::vector<PathUse> take_new_uses();
 
  private:

@@ -1,6 +1,13 @@
 #include "protocol/recovery/unverified_results.h"
 
+#include <algorithm>
+
 namespace tidemark {
+namespace {
+
+constexpr uint64_t kExpiryIntervalBarrierCount = 16;
+
+}  // namespace
 
 void UnverifiedResults::mark_rank(Rank rank, const std::string& reason) {
   if (log_.get_replicas().get_record(rank).unverified_reason) return;
@@ -16,8 +23,13 @@ void UnverifiedResults::store_node_marks() {
 }
 
 void UnverifiedResults::store_node_uses() {
-  const auto uses =
-      std::span(node_uses_).subspan(std::exchange(stored_use_count_, node_uses_.size()));
+  std::vector<PathUse> uses;
+  if (!has_added_records_)
+    uses.assign(node_uses_.stored_uses.begin(), node_uses_.stored_uses.end());
+  for (PathUse& use : std::exchange(node_uses_.new_uses, {})) {
+    if (is_locked_file_key(use.key) && !use.barrier_count) use.barrier_count = node_.barrier_count;
+    if (node_uses_.stored_uses.insert(use).second) uses.push_back(std::move(use));
+  }
   const ReplicaSet& replicas = log_.get_replicas();
   for (const Rank rank : replicas.get_local_ranks()) {
     PathUseEntry entry;
@@ -33,6 +45,21 @@ void UnverifiedResults::store_node_uses() {
     }
   }
   for (const PathUse& use : uses) add_path_use(use);
+  if (!uses.empty()) remove_expired_uses();
+}
+
+void UnverifiedResults::remove_expired_uses() {
+  const uint64_t barrier_count = node_.barrier_count;
+  if (barrier_count < expiry_barrier_count_ + kExpiryIntervalBarrierCount) return;
+  expiry_barrier_count_ = barrier_count;
+  const auto is_expired = [&](const PathUse& use) { return use.is_expired(barrier_count); };
+  conflict_finder_.remove_expired_uses(barrier_count);
+  std::erase_if(node_uses_.stored_uses, is_expired);
+  const ReplicaSet& replicas = log_.get_replicas();
+  for (const Rank rank : replicas.get_local_ranks()) {
+    if (std::ranges::any_of(replicas.get_record(rank).path_uses, is_expired))
+      log_.append_entry(to_shard(rank), PathUseEntry{.expiry_barrier_count = barrier_count});
+  }
 }
 
 void UnverifiedResults::add_path_use(const PathUse& use) {
@@ -47,6 +74,7 @@ void UnverifiedResults::merge_arrival(BarrierArrive& total, const BarrierArrive&
   // The job is unverified in any case.
   if (part.unverified_result) return;
   for (const PathUse& use : part.path_uses) add_path_use(use);
+  if (!part.path_uses.empty()) remove_expired_uses();
 }
 
 void UnverifiedResults::build_arrival(BarrierArrive& total) {

@@ -7,6 +7,12 @@
 
 namespace tidemark {
 
+// What a node has reported itself, in any epoch.
+struct NodePathUses {
+  std::vector<PathUse> new_uses;
+  std::set<PathUse> stored_uses;
+};
+
 // Stores the unverified marks in the ranks' records, and carries them up the barrier's tree, from
 // which the job's end and the snapshots take them. A record keeps its first mark. The uses of
 // common paths travel likewise, and their conflict counts as a mark. For one epoch.
@@ -14,8 +20,7 @@ class UnverifiedResults final : public BarrierParticipant {
  public:
   // `node_reasons` and `node_uses` are what this node has reported itself, in any epoch.
   UnverifiedResults(const NodeEnvironment& node, ReplicatedLog& log,
-                    const std::map<Rank, std::string>& node_reasons,
-                    const std::vector<PathUse>& node_uses)
+                    const std::map<Rank, std::string>& node_reasons, NodePathUses& node_uses)
       : node_(node), log_(log), node_reasons_(node_reasons), node_uses_(node_uses) {}
 
   // Requires that this node is the primary of `rank`. The log orders the mark before the rank's
@@ -32,12 +37,14 @@ class UnverifiedResults final : public BarrierParticipant {
 
  private:
   void add_path_use(const PathUse& use);
+  // It has an effect only once in many barriers, because it visits all uses.
+  void remove_expired_uses();
 
   const NodeEnvironment& node_;
   ReplicatedLog& log_;
   const std::map<Rank, std::string>& node_reasons_;
-  const std::vector<PathUse>& node_uses_;
-  size_t stored_use_count_ = 0;
+  NodePathUses& node_uses_;
+  uint64_t expiry_barrier_count_ = 0;
   bool has_added_records_ = false;
   PathConflictFinder conflict_finder_;
   std::vector<PathUse> unsent_uses_;

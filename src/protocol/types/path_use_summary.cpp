@@ -10,7 +10,8 @@ constexpr ptrdiff_t kMaxSummarizedAccessCount = 256;
 
 }  // namespace
 
-std::set<PathUse> summarize_path_uses(const std::set<PathUse>& uses) {
+std::set<PathUse> summarize_path_uses(std::set<PathUse> uses, uint64_t barrier_count) {
+  std::erase_if(uses, [&](const PathUse& use) { return use.is_expired(barrier_count); });
   const bool has_excess_accesses =
       std::ranges::count(uses, PathUseKind::access, &PathUse::kind) > kMaxSummarizedAccessCount;
   std::set<PathUse> summary;
@@ -25,10 +26,21 @@ std::set<PathUse> summarize_path_uses(const std::set<PathUse>& uses) {
       case PathUseKind::dependency:
         break;
       case PathUseKind::access:
-        summary.insert({has_excess_accesses ? kAnyPathKey : use.key, use.kind, use.rank});
+        summary.insert(has_excess_accesses && use.key != kSubprocessLockKey
+                           ? PathUse{kAnyPathKey, use.kind, use.rank}
+                           : PathUse{.key = use.key,
+                                     .kind = use.kind,
+                                     .rank = use.rank,
+                                     .barrier_count = use.barrier_count});
         break;
       case PathUseKind::write:
-        summary.insert({use.key, use.kind, use.rank});
+        summary.insert({.key = use.key,
+                        .kind = use.kind,
+                        .rank = use.rank,
+                        .barrier_count = use.barrier_count});
+        // No barrier may have compared it with the accesses that another rank's summary omits.
+        if (use.barrier_count && !use.is_old(barrier_count))
+          summary.insert({kAnyPathKey, use.kind, use.rank});
         break;
     }
   }

@@ -7,6 +7,10 @@
 namespace tidemark {
 namespace {
 
+// A rank that fails after its arrival at barrier N reports its write at N + 1. The node of another
+// rank has then seen at least N - 2 barriers. The rest is slack.
+constexpr uint64_t kLockUseBarrierCount = 6;
+
 // Uses with one owner do not conflict.
 uint64_t get_owner(const PathUse& use) {
   return use.kind == PathUseKind::change || use.kind == PathUseKind::dependency
@@ -16,21 +20,32 @@ uint64_t get_owner(const PathUse& use) {
 
 }  // namespace
 
+bool PathUse::is_old(uint64_t present_barrier_count) const {
+  return barrier_count && *barrier_count + kLockUseBarrierCount < present_barrier_count;
+}
+
 bool PathConflictFinder::add_use(const PathUse& use) {
   std::vector<PathUse>& uses = uses_[use.key];
-  const auto is_equivalent = [&](const PathUse& other) {
-    return other.kind == use.kind && get_owner(other) == get_owner(use);
+  const auto is_as_durable = [&](const PathUse& other) {
+    return other.kind == use.kind && other.barrier_count == use.barrier_count;
   };
-  if (std::ranges::count(uses, use.kind, &PathUse::kind) == 2 ||
-      std::ranges::any_of(uses, is_equivalent)) {
+  const auto is_equivalent = [&](const PathUse& other) {
+    return is_as_durable(other) && get_owner(other) == get_owner(use);
+  };
+  if (std::ranges::count_if(uses, is_as_durable) == 2 || std::ranges::any_of(uses, is_equivalent))
     return false;
-  }
   uses.push_back(use);
   for (const PathUse& other : uses) {
     check_pair(use, other);
     check_pair(other, use);
   }
   return true;
+}
+
+void PathConflictFinder::remove_expired_uses(uint64_t barrier_count) {
+  for (auto& [key, uses] : uses_)
+    std::erase_if(uses, [&](const PathUse& use) { return use.is_expired(barrier_count); });
+  std::erase_if(uses_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 void PathConflictFinder::check_pair(const PathUse& first, const PathUse& second) {

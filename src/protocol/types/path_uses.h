@@ -2,6 +2,8 @@
 // unverified. Two uses with one key conflict, in either order, if they are
 // - a dependency, and a change that another node has seen, or
 // - a write, and another rank's access.
+// A lock is free only between its holder's failure and the restore, and the holder reports that
+// write with its next arrival at a barrier. So the accesses of locked files expire.
 #pragma once
 
 #include <map>
@@ -20,8 +22,18 @@ struct PathUse {
   uint64_t observer = 0;
   // Only a change has it.
   std::string path;
+  // Only the use of a locked file has it: the barriers that its node had seen when it stored it.
+  std::optional<uint64_t> barrier_count;
   auto operator<=>(const PathUse&) const = default;
-  TIDEMARK_FIELDS(key, kind, rank, observer, path)
+  TIDEMARK_FIELDS(key, kind, rank, observer, path, barrier_count)
+
+  // Whether the use of a locked file is too old to belong to a failure that the barrier
+  // `present_barrier_count` has not covered.
+  bool is_old(uint64_t present_barrier_count) const;
+  // An old access can no longer conflict, so it may be forgotten.
+  bool is_expired(uint64_t present_barrier_count) const {
+    return kind == PathUseKind::access && is_old(present_barrier_count);
+  }
 };
 
 // Finds the first conflict among the uses that it is given.
@@ -29,6 +41,7 @@ class PathConflictFinder {
  public:
   // Returns false if `use` can cause no conflict that the earlier ones would not.
   bool add_use(const PathUse& use);
+  void remove_expired_uses(uint64_t barrier_count);
   const std::optional<UnverifiedResult>& get_conflict() const { return conflict_; }
 
  private:
@@ -36,7 +49,7 @@ class PathConflictFinder {
   // Returns the name of `key`, if some change has had it.
   std::string describe_path(PathKey key) const;
 
-  // At most two of each kind, with different owners.
+  // At most two of each kind and barrier, with different owners.
   std::map<PathKey, std::vector<PathUse>> uses_;
   std::optional<UnverifiedResult> conflict_;
 };

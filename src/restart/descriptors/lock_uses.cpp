@@ -4,7 +4,9 @@
 #include <sys/file.h>
 #include <sys/statfs.h>
 
+#include "common/undo_record.h"
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/renamed_nfs_files.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/scratch_root.h"
 
@@ -14,8 +16,23 @@ namespace {
 constinit PathUseTable* use_table = nullptr;
 constinit Rank own_rank{};
 
-// Returns a number that is equal on all hosts, or nothing for a file that no other rank can lock.
-std::optional<uint64_t> find_shared_inode(int descriptor) {
+constexpr timespec kQueuePollInterval{0, 1'000'000};
+
+// What tells a file from a removed one with the same inode number. The hosts may differ in it.
+enum class VersionKind : uint64_t { none, birth_time, nfs_handle };
+constexpr std::array kVersionKinds{VersionKind::none, VersionKind::birth_time,
+                                   VersionKind::nfs_handle};
+
+struct LockedFile {
+  // It is equal on all hosts.
+  uint64_t inode = 0;
+  VersionKind version_kind = VersionKind::none;
+  // 0 stands for all versions of that kind.
+  uint64_t version = 0;
+};
+
+// Returns nothing for a file that no other rank can lock.
+std::optional<LockedFile> identify_shared_file(int descriptor) {
   struct stat status {};
   struct statfs file_system {};
   if (use_table == nullptr || call_kernel(SYS_fstat, descriptor, &status) != 0 ||
@@ -23,14 +40,21 @@ std::optional<uint64_t> find_shared_inode(int descriptor) {
     return std::nullopt;
   }
   call_kernel(SYS_fstatfs, descriptor, &file_system);
-  const bool differs_between_hosts =
-      has_inode_numbers_per_mount(descriptor, file_system.f_type, status.st_ino);
-  return differs_between_hosts ? 0 : status.st_ino;
+  if (has_inode_numbers_per_mount(descriptor, file_system.f_type, status.st_ino))
+    return LockedFile{};
+  if (const uint64_t handle_hash = hash_nfs_handle(descriptor))
+    return LockedFile{status.st_ino, VersionKind::nfs_handle, handle_hash};
+  struct statx times {};
+  call_kernel(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &times);
+  const auto birth_time_ns = static_cast<uint64_t>(get_inode_identity(times).birth_time_ns);
+  return LockedFile{status.st_ino, birth_time_ns != 0 ? VersionKind::birth_time : VersionKind::none,
+                    birth_time_ns};
 }
 
-void insert_key(PathKey key, PathUseKind kind) {
-  if (!use_table->insert_entry({key, kind, own_rank}))
-    use_table->insert_entry({kAnyPathKey, kind, own_rank});
+void queue_use(const LockedFile& file, bool is_exclusive, PathUseKind kind) {
+  const PathKey key = compute_lock_key(compute_checksum(&file, sizeof file, 0), is_exclusive);
+  while (!use_table->try_queue_entry({key, kind, own_rank}))
+    call_kernel(SYS_nanosleep, &kQueuePollInterval, nullptr);
 }
 
 // Returns F_RDLCK, F_WRLCK or F_UNLCK.
@@ -54,25 +78,31 @@ void record_lock_call(const Call& call) {
 }
 
 void record_held_lock(int descriptor, bool is_exclusive) {
-  const std::optional<uint64_t> inode = find_shared_inode(descriptor);
-  if (!inode) return;
-  insert_key(compute_lock_key(*inode, /*is_exclusive=*/false), PathUseKind::access);
-  if (is_exclusive) insert_key(compute_lock_key(*inode, is_exclusive), PathUseKind::access);
+  const std::optional<LockedFile> file = identify_shared_file(descriptor);
+  if (!file) return;
+  for (const LockedFile& alias : {*file, LockedFile{file->inode, file->version_kind}}) {
+    queue_use(alias, /*is_exclusive=*/false, PathUseKind::access);
+    if (is_exclusive) queue_use(alias, is_exclusive, PathUseKind::access);
+  }
 }
 
 void record_subprocess_locks() {
-  if (use_table != nullptr) insert_key(kSubprocessLockKey, PathUseKind::access);
+  if (use_table != nullptr)
+    use_table->insert_entry({kSubprocessLockKey, PathUseKind::access, own_rank});
 }
 
 void record_restored_lock(int descriptor, bool is_exclusive) {
-  const std::optional<uint64_t> inode = find_shared_inode(descriptor);
-  if (!inode) return;
-  // An exclusive lock conflicts with all locks, and a shared one with the exclusive locks.
-  insert_key(compute_lock_key(*inode, !is_exclusive), PathUseKind::write);
+  const std::optional<LockedFile> file = identify_shared_file(descriptor);
+  if (!file) return;
+  for (const VersionKind kind : kVersionKinds) {
+    // Versions of different kinds may be those of one file. An exclusive lock conflicts with all
+    // locks, and a shared one with the exclusive locks.
+    queue_use(kind == file->version_kind ? *file : LockedFile{file->inode, kind}, !is_exclusive,
+              PathUseKind::write);
+  }
   // A wrapper such as flock(1) passes its lock on to all subprocesses.
-  if (!is_inherited(descriptor)) insert_key(kSubprocessLockKey, PathUseKind::write);
-  // It conflicts with the accesses for which any node has had no room.
-  insert_key(kAnyPathKey, PathUseKind::write);
+  if (!is_inherited(descriptor))
+    use_table->insert_entry({kSubprocessLockKey, PathUseKind::write, own_rank});
 }
 
 }  // namespace tidemark

@@ -1,6 +1,7 @@
 // A file lock is free between its holder's failure and the restore, so the result is unverified if
-// another rank ever takes a conflicting lock of that file. These functions enter both uses in the
-// node's PathUseTable. They do not allocate, and are thread-safe.
+// another rank takes a conflicting lock of that file about then, or later. These functions enter
+// both uses in the node's PathUseTable. They do not allocate, and are thread-safe. They wait while
+// the node has no room for a use.
 #pragma once
 
 #include "common/path_use_table.h"
