@@ -1,5 +1,6 @@
-// A pointer or an associate name for `cells%depth` has the strides of `cells`, and the size of a cell
-// as its span. Many uses of a descriptor ignore the span, so this pass moves it into the strides.
+// A pointer or an associate name for `cells%depth` has the strides of `cells`, and the size of a
+// cell as its span. Many uses of a descriptor ignore the span, so this pass moves it into the
+// strides.
 #include "gfortran_plugin.h"
 
 namespace {
@@ -57,12 +58,13 @@ gimple_seq build_stride_update(tree descriptor, tree element_size) {
       fold_build2(EQ_EXPR, boolean_type_node, fold_build2(MULT_EXPR, type, quotient, size), span),
       fold_build2(GT_EXPR, boolean_type_node, quotient, build_one_cst(type)));
   // It is 1 unless the span is a multiple.
-  tree factor = evaluate(fold_build2(
-      PLUS_EXPR, type, build_one_cst(type),
-      fold_build2(MULT_EXPR, type, fold_convert(type, is_multiple),
-                  fold_build2(MINUS_EXPR, type, quotient, build_one_cst(type)))));
+  tree factor = evaluate(
+      fold_build2(PLUS_EXPR, type, build_one_cst(type),
+                  fold_build2(MULT_EXPR, type, fold_convert(type, is_multiple),
+                              fold_build2(MINUS_EXPR, type, quotient, build_one_cst(type)))));
   const auto apply_factor = [&](tree_code code, tree member) {
-    tree value = evaluate(fold_build2(code, TREE_TYPE(member), member, fold_convert(TREE_TYPE(member), factor)));
+    tree value = evaluate(
+        fold_build2(code, TREE_TYPE(member), member, fold_convert(TREE_TYPE(member), factor)));
     gimple_seq_add_stmt(&statements, gimple_build_assign(unshare_expr(member), value));
   };
   tree dimensions = build_member(descriptor, "dim");
@@ -71,12 +73,13 @@ gimple_seq build_stride_update(tree descriptor, tree element_size) {
   apply_factor(MULT_EXPR, build_member(descriptor, "offset"));
   apply_factor(TRUNC_DIV_EXPR, span);
   tree length = build_member(build_member(descriptor, "dtype"), "elem_len");
-  gimple_seq_add_stmt(&statements, gimple_build_assign(length, fold_convert(TREE_TYPE(length), size)));
+  gimple_seq_add_stmt(&statements,
+                      gimple_build_assign(length, fold_convert(TREE_TYPE(length), size)));
   return statements;
 }
 
-// The front end sets the data of a descriptor, and then its offset. The strides and the span precede
-// the latter, and whatever follows it reads them from the descriptor.
+// The front end sets the data of a descriptor, and then its offset. The strides and the span
+// precede the latter, and whatever follows it reads them from the descriptor.
 void update_component_strides() {
   // From a temporary to the type of the component that it points into.
   hash_map<tree, tree> component_types;
@@ -97,7 +100,8 @@ void update_component_strides() {
     } else if (find_member_owner(target, "data") != NULL_TREE) {
       pending_size = find_element_size(TREE_OPERAND(target, 0), type);
     } else if (find_member_owner(target, "offset") != NULL_TREE && pending_size != NULL_TREE) {
-      gsi_insert_seq_after(&iterator, build_stride_update(TREE_OPERAND(target, 0), pending_size), GSI_CONTINUE_LINKING);
+      gsi_insert_seq_after(&iterator, build_stride_update(TREE_OPERAND(target, 0), pending_size),
+                           GSI_CONTINUE_LINKING);
       pending_size = NULL_TREE;
     }
   }
