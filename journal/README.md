@@ -36,6 +36,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [system-calls](decisions/system-calls.md) | System calls and foreign `SIGSEGV` handlers |
 | | [memory-budget](decisions/memory-budget.md) | One budget for a node and its workers, through a failure |
 | | [address-space](decisions/address-space.md) | Chunked views, resource limits and valgrind |
+| | [large-reads](decisions/large-reads.md) | Bounded input logs for scans of the grid and for large input files |
 | | [heap](decisions/heap.md) | The shared heap |
 | | [bindings](decisions/bindings.md) | Fortran and Python |
 | | [compiler-support](decisions/compiler-support.md) | Keeping compilers from using stale values after a barrier |

@@ -48,8 +48,9 @@ TEST_F(LogReaderTest, SkipsCommitsThatFailuresDiscardedButKeepsTheirCalls) {
   EXPECT_EQ(reader.peek_record().kind, InputKind::restart);
   EXPECT_EQ(reader.read_next_commit().lock, LockId{4});
   EXPECT_EQ(reader.get_tail_size(), log_.size() - final_committed_size);
-  EXPECT_EQ(reader.collect_system_calls().committed_records, std::vector{std::byte{1}});
-  EXPECT_EQ(reader.collect_system_calls().tail_records, std::vector{std::byte{2}});
+  const LogReader::SystemCalls calls = reader.collect_system_calls();
+  EXPECT_TRUE(std::ranges::equal(calls.committed_records, std::vector{std::byte{1}}));
+  EXPECT_TRUE(std::ranges::equal(calls.tail_records, std::vector{std::byte{2}}));
 }
 
 TEST_F(LogReaderTest, CompletesACommitFromThePreviewOfItsOwnInterval) {
@@ -73,8 +74,8 @@ TEST_F(LogReaderTest, IgnoresCallsWhoseLastPartWasLost) {
   append_call(std::byte{2}, false);
   append_call(std::byte{3});
   append_call(std::byte{4}, false);
-  EXPECT_THAT(LogReader(log_, 0).collect_system_calls().tail_records,
-              ::testing::ElementsAre(std::byte{2}, std::byte{3}));
+  EXPECT_TRUE(std::ranges::equal(LogReader(log_, 0).collect_system_calls().tail_records,
+                                 std::vector{std::byte{2}, std::byte{3}}));
 }
 
 TEST_F(LogReaderTest, FindsOnlyTheGrantThatCompletesTheLastCommit) {

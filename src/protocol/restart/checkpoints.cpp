@@ -5,10 +5,9 @@
 namespace tidemark {
 namespace {
 
-// In multiples of max_input_log_bytes: the sizes of a log at which commits wait for the pending
-// checkpoint, and at which a rank that has taken none loses its protection.
+// In multiples of max_input_log_bytes: the size of a log at which commits wait for the pending
+// checkpoint. The worker bounds the log of a single interval.
 constexpr uint64_t kBlockingLogFactor = 2;
-constexpr uint64_t kMaxLogFactor = 4;
 
 }  // namespace
 
@@ -22,19 +21,13 @@ void Checkpoints::resume_transfers() {
 
 void Checkpoints::add_inputs(Rank rank, InputEntry entry) {
   const ShardId shard = to_shard(rank);
-  const RestartState& state = get_state(shard);
-  if (!state.get_newest()) return;
+  if (!get_state(shard).get_newest()) return;
   const size_t input_size = entry.bytes.size();
   unacknowledged_input_sizes_[rank] += input_size;
   log_.append_entry(shard, std::move(entry));
   // The result of an output is not followed by a request that waits for the backups.
   log_.await_replication(
       {shard}, [this, rank, input_size] { unacknowledged_input_sizes_.at(rank) -= input_size; });
-  const uint64_t size = state.get_log_size(*state.get_newest());
-  if (size > kMaxLogFactor * node_.options.max_input_log_bytes && !is_protection_pinned(rank)) {
-    remove_protection(
-        rank, fmt::format("its input log has reached {} MiB without a checkpoint", size >> 20));
-  }
 }
 
 bool Checkpoints::has_input_backlog(Rank rank) const {

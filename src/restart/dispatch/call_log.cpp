@@ -11,6 +11,7 @@
 #include "restart/descriptors/reserved_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/dispatch/emulated_calls.h"
+#include "restart/dispatch/hashed_reads.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/dispatch/private_semaphores.h"
 #include "restart/dispatch/process_resources.h"
@@ -71,6 +72,13 @@ void append_unreplayable_record(std::vector<std::byte>& records, const std::stri
   std::memcpy(&records[position + sizeof record], reason.data(), reason.size());
 }
 
+// The reserve is for hints and commits, whose callers cannot send the buffer to the backup.
+void map_record_buffer() {
+  constexpr size_t kReserveDivisor = 8;
+  const size_t size_bytes = log_state.options.max_pending_size_bytes;
+  log_state.writer.map_buffer(size_bytes + size_bytes / kReserveDivisor);
+}
+
 void activate_log() {
   log_state.has_started = true;
   ++log_state.log_number;
@@ -98,7 +106,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options,
                      .send_deferred_signals = unblock_deferred_signals,
                      .mark_undo_journal = mark_undo_journal_incomplete};
   log_state.original_process_id = log_state.process_id = get_real_process_id();
-  log_state.writer.map_buffer(options.max_pending_size_bytes);
+  map_record_buffer();
   identify_standard_streams();
   count_setup_filters();
   prepare_call_emulation();
@@ -150,6 +158,7 @@ void mark_commit() {
   log_state.hint_count = 0;
   log_state.has_dropped_hint = false;
   coarse_clocks.reset_interval();
+  reset_read_volume();
   if (!is_log_active()) {
     // No replay can reach this commit.
     log_state.is_stopped_for_subprocess = false;
@@ -262,8 +271,9 @@ void restore_call_state(std::span<const std::byte> committed_records,
   log_state.is_detached = mode != ReplayMode::attached;
   set_timestamp_trap(false);
   redirect_vdso();
-  log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
-  const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
+  map_record_buffer();
+  const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records,
+                                                            log_state.options.map_record_memory);
   set_removed_inputs(list_removed_inputs());
   load_directory_listings();
   load_directory_statuses();

@@ -16,6 +16,7 @@
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/wrapper_descriptors.h"
 #include "restart/dispatch/call_log.h"
+#include "restart/dispatch/hashed_reads.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/kept_directories.h"
 #include "restart/files/library_identities.h"
@@ -257,7 +258,7 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
   if (result >= 0 && attachment.empty()) attachment = track_effect(call, record, descriptor);
   if (record.has_lock_state) attachment = encode_value(read_file_locks(call.get_descriptor()));
   if (attachment.empty()) {
-    append_record(record, call.get_segments());
+    append_call_record(call, record);
   } else {
     append_record_with_attachment(record, attachment);
   }

@@ -11,6 +11,7 @@
 #include "restart/descriptors/reserved_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/dispatch/call_log.h"
+#include "restart/dispatch/hashed_reads.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/kept_directories.h"
@@ -269,7 +270,9 @@ long replay_call(const Call& call) {
     std::memcpy(part, data, size);
     data += size;
   });
-  if (!log_state.is_detached) {
+  if (is_hashed_read(call, record)) {
+    repeat_hashed_read(call, record);
+  } else if (!log_state.is_detached) {
     // close() frees its descriptor also when it reports an error.
     const bool is_close =
         call.effect == Effect::close && is_application_descriptor(call.get_descriptor());

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "restart/log/library_scope.h"
+#include "restart/log/record_memory.h"
 
 namespace tidemark {
 
@@ -40,6 +41,8 @@ struct CallLogOptions {
   // Precedes the application's receipt of another process's SIGTERM, with all signals blocked. It
   // may end the process if `is_replayable`.
   void (*accept_termination)(bool is_replayable) = [](bool) {};
+  // Provides the memory in which a restored process keeps its records.
+  RecordMapper map_record_memory = map_anonymous_memory;
   // A restored process has the user, the capabilities and the root directory of such a node.
   int node_process_id = 0;
   // The filter passes madvise() for these addresses.
@@ -50,7 +53,7 @@ struct CallLogOptions {
   bool has_other_hosts = true;
   // See --max-replay-time.
   std::chrono::milliseconds max_replay_time{};
-  // More records than this between two calls of take_records() make the log unreplayable.
+  // The size of the records between two calls of take_records(); see hashed_reads.h.
   size_t max_pending_size_bytes = size_t{256} << 20;
   // How long a restore waits for a file lock. NFS frees those of a failed host after 90 s.
   std::chrono::seconds file_lock_timeout{300};

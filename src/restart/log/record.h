@@ -96,7 +96,7 @@ struct CallRecord {
   // Of the arguments that select the call's object, and of the bytes that it writes.
   uint64_t checksum = 0;
   int64_t result = 0;
-  // For write: the file offset of the first byte, or -1.
+  // For write: the file offset of the first byte, or -1. For a read without its data: their hash.
   int64_t offset = -1;
 
   ScratchEffect get_scratch_effect() const { return static_cast<ScratchEffect>(scratch_effect); }

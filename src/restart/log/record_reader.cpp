@@ -55,10 +55,11 @@ bool contains_binding_record(std::span<const std::byte> records) {
 }
 
 size_t CallRecordReader::load_records(std::span<const std::byte> committed_records,
-                                      std::span<const std::byte> tail_records) {
+                                      std::span<const std::byte> tail_records,
+                                      RecordMapper map_memory) {
   *this = {};
   capacity_ = committed_records.size() + tail_records.size() + 1;
-  records_ = Mapping(capacity_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS).release();
+  records_ = map_memory(capacity_).release();
   committed_size_ = apply_discards(committed_records, 0);
   const size_t size = apply_discards(tail_records, committed_size_);
 

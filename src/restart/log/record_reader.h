@@ -6,6 +6,7 @@
 
 #include "common/posix.h"
 #include "restart/log/record.h"
+#include "restart/log/record_memory.h"
 
 namespace tidemark {
 
@@ -21,7 +22,8 @@ class CallRecordReader {
   // See restore_call_state(). Returns the size of the tail's part that it has dropped.
   // Throws std::runtime_error if the records are malformed.
   size_t load_records(std::span<const std::byte> committed_records,
-                      std::span<const std::byte> tail_records);
+                      std::span<const std::byte> tail_records,
+                      RecordMapper map_memory = map_anonymous_memory);
   // Frees the records. Pointers to them stay valid until then.
   void clear_records();
 

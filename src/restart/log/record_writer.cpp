@@ -53,7 +53,7 @@ bool RecordWriter::append_record(const CallRecord& record, std::span<const iovec
     end = std::copy_n(static_cast<const std::byte*>(segment.iov_base), size, end);
     remaining_size -= size;
   }
-  size_ += record.get_total_size();
+  size_.store(size_ + record.get_total_size(), std::memory_order_relaxed);
   std::fill(end, buffer_ + size_, std::byte{0});
   return true;
 }
@@ -64,7 +64,7 @@ std::vector<std::byte> RecordWriter::take_records() {
   if (size_ > kResidentSize) {
     call_kernel(SYS_madvise, buffer_ + kResidentSize, size_ - kResidentSize, MADV_DONTNEED);
   }
-  size_ = 0;
+  size_.store(0, std::memory_order_relaxed);
   return records;
 }
 

@@ -19,6 +19,7 @@ class RecordWriter {
   // The data is the first `record.data_size` bytes of `segments`. Returns false if it does not fit.
   [[nodiscard]] bool append_record(const CallRecord& record, std::span<const iovec> segments = {});
   std::vector<std::byte> take_records();
+  size_t get_size() const { return size_.load(std::memory_order_relaxed); }
 
   // Whether a signal handler has interrupted one of the other functions on the calling thread.
   static bool is_interrupted();
@@ -29,7 +30,7 @@ class RecordWriter {
   std::atomic_flag is_locked_;
   std::byte* buffer_ = nullptr;
   size_t capacity_ = 0;
-  size_t size_ = 0;
+  std::atomic<size_t> size_ = 0;
 };
 
 }  // namespace tidemark

@@ -94,31 +94,44 @@ std::optional<Granted> LogReader::find_tail_grant() const {
   return std::nullopt;
 }
 
-LogReader::SystemCalls LogReader::collect_system_calls() const {
+LogReader::SystemCalls LogReader::collect_system_calls(RecordMapper map_memory) const {
   SystemCalls calls;
-  std::vector<Bytes> parts;
+  std::vector<Bytes> committed_parts;
+  std::vector<Bytes> tail_parts;
+  std::vector<Bytes> open_parts;
   for (size_t offset = 0; offset < log_.size();) {
     const InputRecord record = read_record(offset);
-    auto& records = offset < committed_size_ ? calls.committed_records : calls.tail_records;
+    auto& parts = offset < committed_size_ ? committed_parts : tail_parts;
     offset = record.end_offset;
     if (record.kind != InputKind::system_calls) {
-      parts.clear();
+      open_parts.clear();
       continue;
     }
     const auto logged = record.decode_payload<LoggedCalls>();
-    parts.push_back(logged.records);
+    open_parts.push_back(logged.records);
     if (!logged.is_last_part) continue;
-    for (const Bytes& part : std::exchange(parts, {})) {
-      records.insert(records.end(), part.data(), part.data() + part.size());
-    }
+    std::ranges::move(std::exchange(open_parts, {}), std::back_inserter(parts));
     calls.input_offset = std::max(calls.input_offset, logged.input_offset);
   }
   // The process had not called mark_commit() yet.
-  if (committed_size_ == trial_end_offset_) {
-    const CallRecord mark{.kind = CallRecordKind::commit};
-    std::ranges::copy(std::as_bytes(std::span(&mark, 1)),
-                      std::back_inserter(calls.committed_records));
+  const CallRecord mark{.kind = CallRecordKind::commit};
+  if (committed_size_ == trial_end_offset_)
+    committed_parts.emplace_back(nullptr, std::as_bytes(std::span(&mark, 1)));
+
+  size_t size = 0;
+  for (const auto* parts : {&committed_parts, &tail_parts}) {
+    for (const Bytes& part : *parts) size += part.size();
   }
+  if (size == 0) return calls;
+  calls.memory = map_memory(size);
+  std::byte* end = calls.memory.data();
+  const auto append_parts = [&end](const std::vector<Bytes>& parts) {
+    const std::byte* const begin = end;
+    for (const Bytes& part : parts) end = std::copy_n(part.data(), part.size(), end);
+    return std::span<const std::byte>(begin, end);
+  };
+  calls.committed_records = append_parts(committed_parts);
+  calls.tail_records = append_parts(tail_parts);
   return calls;
 }
 

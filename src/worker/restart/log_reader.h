@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "restart/log/record_memory.h"
 #include "worker/memory/input_log.h"
 
 namespace tidemark {
@@ -27,8 +28,10 @@ struct InputRecord {
 class LogReader {
  public:
   struct SystemCalls {
-    std::vector<std::byte> committed_records;
-    std::vector<std::byte> tail_records;
+    Mapping memory;
+    // These two are in `memory`.
+    std::span<const std::byte> committed_records;
+    std::span<const std::byte> tail_records;
     // That of the last LoggedCalls.
     uint64_t input_offset = 0;
   };
@@ -46,7 +49,7 @@ class LogReader {
   // Returns the pages of the `dropped_pages` records before that commit.
   std::vector<PageSet> list_dropped_pages() const;
 
-  SystemCalls collect_system_calls() const;
+  SystemCalls collect_system_calls(RecordMapper map_memory = map_anonymous_memory) const;
   // Returns the grant with which a failed process completed the barrier or the condition wait of
   // the last commit, if the log has it.
   std::optional<Granted> find_tail_grant() const;

@@ -8,6 +8,7 @@ int main(int argument_count, char** arguments) {
   if (preparations.contains(arguments[3])) preparations.at(arguments[3])();
   start_harness(arguments[1], arguments[2]);
   Scenarios scenarios = get_file_scenarios();
+  scenarios.merge(get_large_read_scenarios());
   scenarios.merge(get_process_scenarios());
   scenarios.at(arguments[3])();
 }

@@ -15,6 +15,7 @@ using Scenarios = std::map<std::string, std::function<void()>>;
 // What some scenarios do before the filter is installed.
 Scenarios get_preparations();
 Scenarios get_file_scenarios();
+Scenarios get_large_read_scenarios();
 Scenarios get_process_scenarios();
 
 inline void require_condition(bool condition, const char* text, int line) {
