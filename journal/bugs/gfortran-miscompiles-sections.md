@@ -35,3 +35,6 @@ Concatenation with an empty string does not compile, and an array constructor gi
 and no exported function was found that tells the two apart. The repair stays, because without it a proper substring gives wrong characters with status 0.
 
 **Tests.** The findings, `CompilerSupport.MiscompiledSectionsAreRefused`, `CompilerSupport.PointerToAComponentHasItsElements` and `CompilerSupport.TransferOfAComponentIsRight`.
+
+**Two more forms** (`fortran_contiguous_associate_is_miscompiled`, from the tester of clients and paging, a model). An associate name for a `contiguous` argument now has the test of strides too.
+Only the third member of the front end's `lang_type` shows that attribute, which was checked with release 12 only. The part of a complex array for a pointer argument is a compile error.

@@ -85,8 +85,10 @@ bool publish_file(const fs::path& path, std::string_view contents, const Publish
 }
 
 void sync_directory(const fs::path& path) {
-  const FileDescriptor directory(
-      check_system_call(::open(path.c_str(), O_DIRECTORY | O_CLOEXEC), path));
+  const FileDescriptor directory(::open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
+  // No call syncs only a directory that this user can write to, but not read.
+  if (directory.get() < 0 && errno == EACCES) return ::sync();
+  check_system_call(directory.get(), path);
   // EINVAL: the file system has no such operation for directories.
   if (::fsync(directory.get()) != 0 && errno != EINVAL) check_system_call(-1, path);
 }

@@ -1,6 +1,6 @@
 // The evidence by which a rollback tells the job's bytes from those of other programs. A process
-// appends an intent to its file B-ID.intents before each change of a file's contents. It is durable
-// by then, unless the changed file is on the host's own disk.
+// appends an intent to its file B-ID.intents before each creation of a file, and each change of its
+// contents. It is durable by then, unless the changed file is on the host's own disk.
 #pragma once
 
 #include "common/undo_record.h"
@@ -24,6 +24,10 @@ enum class IntentKind : uint8_t {
   failure,
   // The call of `record` has failed, so the rollback must not apply that.
   cancellation,
+  // A call will create a regular file or a directory. `checksum` is compute_creation_checksum().
+  creation,
+  // Such a call has returned, and has created the file with `identity` unless that is zero.
+  creation_result,
 };
 
 struct UndoIntent {
@@ -42,6 +46,11 @@ struct UndoIntent {
   TIDEMARK_FIELDS(kind, barrier_count, identity, offset, size, checksum, prefix, is_complete,
                   record)
 };
+
+// The job may rename an ancestor of `path`, so only its last name counts.
+inline uint64_t compute_creation_checksum(std::string_view path) {
+  return compute_name_checksum(path.substr(path.rfind('/')));
+}
 
 // It precedes each encoded intent. A crash may leave an incomplete last one.
 struct IntentHeader {

@@ -1,5 +1,8 @@
 #include "snapshot/planned_tree.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <climits>
 
 #include "common/files.h"
@@ -139,6 +142,13 @@ fs::path PlannedTree::find_unexpected_file(
 
 void PlannedTree::set_entry(const fs::path& path, PlannedFile* file) {
   PlannedFile* const directory = find_directory(path.parent_path());
+  if (!directory->present_path.empty() && !directory->is_changed &&
+      ::faccessat(AT_FDCWD, directory->present_path.c_str(), W_OK | X_OK, AT_EACCESS) != 0) {
+    throw std::system_error(
+        errno, std::generic_category(),
+        fmt::format("no file was changed, because the rollback cannot write to the directory {}",
+                    directory->present_path.string()));
+  }
   const std::string name = path.filename();
   if (PlannedFile* const previous = find_entry(*directory, name))
     previous->names.erase({directory, name});

@@ -56,7 +56,8 @@ class PlannedTree {
   std::vector<InodeIdentity> list_originals(InodeIdentity identity) const;
 
   PlannedFile& create_file(uint32_t type, InodeIdentity identity);
-  // The directory of `path` exists. A null `file` removes the name.
+  // The directory of `path` exists. A null `file` removes the name. Throws if the directory is not
+  // writable, and no step has changed it.
   void set_entry(const std::filesystem::path& path, PlannedFile* file);
 
  private:

@@ -66,6 +66,8 @@ class RollbackPlanner {
   Decision plan_rename(RollbackStep& step, const UndoRecord& record);
   // Plans the removal of the file at the record's path, if there is one.
   void vacate_path(RollbackStep& step, const UndoRecord& record);
+  // Throws unless the job has created or written `file`, which may have no bytes that prove it.
+  void prove_origin(const UndoRecord& record, const PlannedFile& file) const;
   // Throws unless each byte of `range` is the job's, zero, or one that the step restores.
   void prove_range(const RollbackStep& step, const UndoRecord& record, PlannedFile& file,
                    FileRange range);
@@ -270,6 +272,18 @@ PlannedFile& RollbackPlanner::require_file(RollbackStep& step, const UndoRecord&
   return *file;
 }
 
+void RollbackPlanner::prove_origin(const UndoRecord& record, const PlannedFile& file) const {
+  const auto is_own = [&](InodeIdentity identity) {
+    return evidence_.has_created_file(identity) || evidence_.has_changes(identity);
+  };
+  if (file.present_path.empty() || !is_identity_stable(record) ||
+      evidence_.has_unfinished_creation(file.present_path.native()) ||
+      std::ranges::any_of(tree_.list_originals(file.identities.front()), is_own)) {
+    return;
+  }
+  throw ForeignChange("another program has created " + file.present_path.string());
+}
+
 void RollbackPlanner::prove_range(const RollbackStep& step, const UndoRecord& record,
                                   PlannedFile& file, FileRange range) {
   range.end = std::min(range.end, static_cast<int64_t>(file.present_status.stx_size));
@@ -343,6 +357,7 @@ void RollbackPlanner::vacate_path(RollbackStep& step, const UndoRecord& record) 
                            S_ISLNK(record.mode) && file->link_target == record.other_path;
   if (file->type == S_IFREG && !is_created_by_call) {
     prove_range(step, record, *file, {0, INT64_MAX});
+    prove_origin(record, *file);
   } else if (!is_created_by_call && !is_own_link &&
              (file->type == S_IFDIR || !file->present_path.empty())) {
     throw ForeignChange(fmt::format("another program has created {}{}", record.path,
@@ -361,6 +376,7 @@ Decision RollbackPlanner::plan_removal(RollbackStep& step, const UndoRecord& rec
   if (file->type != S_IFDIR || !S_ISDIR(record.mode)) {
     vacate_path(step, record);
   } else if (tree_.is_empty(*file)) {
+    prove_origin(record, *file);
     tree_.set_entry(record.path, nullptr);
   } else if (const fs::path path = (file->present_path / "").lexically_normal();
              !file->present_path.empty() && path != fs::path(record.path) / "") {
@@ -409,7 +425,9 @@ Decision RollbackPlanner::plan_file(RollbackStep& step, const UndoRecord& record
     step.link_source.clear();
     file = &tree_.create_file(type, record.identity);
     file->link_target = record.other_path;
-    if (record.link_count > 1 && evidence_.has_changes(record.identity))
+    // The earlier steps remove all names of a file that the job has created.
+    if (record.link_count > 1 && evidence_.has_changes(record.identity) &&
+        !evidence_.has_created_file(record.identity))
       report_damage(fmt::format("the program changed {}, which has another name", record.path));
   }
   tree_.set_entry(record.path, file);
@@ -433,7 +451,8 @@ Decision RollbackPlanner::plan_rename(RollbackStep& step, const UndoRecord& reco
   const PlannedFile* const source = tree_.find_file(record.path);
   PlannedFile* const target = tree_.find_file(record.other_path);
   // The rename has not begun, or is already reversed.
-  if (source != nullptr && (target == nullptr || source->has_identity(record.identity)))
+  if (source != nullptr &&
+      (source->has_identity(record.identity) || (target == nullptr && !is_identity_stable(record))))
     return Decision::skip;
   if (target == nullptr) throw InapplicableRecord(record.other_path + " is missing");
   if (is_identity_stable(record) && !target->has_identity(record.identity)) {

@@ -216,8 +216,14 @@ void WriteEvidence::load_intents(const std::filesystem::path& path, size_t write
   Bytes text = Bytes::create(file.get_size(), [&](auto target) { file.read_bytes(0, target); });
   // The changes of the file of the preceding intent.
   std::vector<Change>* changes = nullptr;
+  std::multiset<uint64_t> creations;
   while (std::optional<UndoIntent> intent = take_intent(text)) {
-    if (intent->kind == IntentKind::cancellation) {
+    if (intent->kind == IntentKind::creation) {
+      creations.insert(intent->checksum);
+    } else if (intent->kind == IntentKind::creation_result) {
+      creations.extract(intent->checksum);
+      created_files_.emplace(intent->identity.inode, intent->identity);
+    } else if (intent->kind == IntentKind::cancellation) {
       cancelled_records_.insert(intent->record);
     } else if (intent->kind == IntentKind::failure) {
       if (changes != nullptr) std::exchange(changes, nullptr)->pop_back();
@@ -236,6 +242,17 @@ void WriteEvidence::load_intents(const std::filesystem::path& path, size_t write
       if (change.is_complete) std::string().swap(change.prefix);
     }
   }
+  unfinished_creations_.insert(creations.begin(), creations.end());
+}
+
+bool WriteEvidence::has_created_file(InodeIdentity identity) const {
+  const auto [begin, end] = created_files_.equal_range(identity.inode);
+  return std::any_of(begin, end,
+                     [&](const auto& file) { return is_same_identity(file.second, identity); });
+}
+
+bool WriteEvidence::has_unfinished_creation(std::string_view path) const {
+  return unfinished_creations_.contains(compute_creation_checksum(path));
 }
 
 std::vector<const Change*> WriteEvidence::list_changes(InodeIdentity identity) const {

@@ -25,6 +25,9 @@ class WriteEvidence {
 
   bool is_cancelled(UndoRecordId record) const { return cancelled_records_.contains(record); }
   bool has_changes(InodeIdentity identity) const { return !list_changes(identity).empty(); }
+  bool has_created_file(InodeIdentity identity) const;
+  // Whether a call that has not returned may have created a file with the last name of `path`.
+  bool has_unfinished_creation(std::string_view path) const;
   // Returns the bytes of the regular file at `path` that the job has written. Those are the last
   // write to each if that matches its checksum, or if other changes make a comparison impossible.
   // Unless `is_identity_stable`, the writes to any file without a stable identity count too.
@@ -38,6 +41,10 @@ class WriteEvidence {
   // By their inodes.
   std::map<uint64_t, std::vector<Change>> changes_;
   std::set<UndoRecordId> cancelled_records_;
+  // By their inodes.
+  std::multimap<uint64_t, InodeIdentity> created_files_;
+  // The results of compute_creation_checksum().
+  std::set<uint64_t> unfinished_creations_;
 };
 
 }  // namespace tidemark

@@ -52,8 +52,11 @@ void check_element_type(gimple* call, tree argument, tree dummy_type) {
   if (!POINTER_TYPE_P(TREE_TYPE(argument))) return;
   const char* const actual_name = find_element_type_name(TREE_TYPE(TREE_TYPE(argument)));
   const char* const dummy_name = find_element_type_name(dummy_type);
-  if (!is_derived_type_name(actual_name) || dummy_name == nullptr ||
-      strstr(dummy_name, "(kind=") == nullptr) {
+  if (actual_name == nullptr || dummy_name == nullptr) return;
+  const bool is_complex_part =
+      strncmp(actual_name, "complex(", 8) == 0 && strncmp(dummy_name, "real(", 5) == 0;
+  if (!is_complex_part &&
+      (!is_derived_type_name(actual_name) || strstr(dummy_name, "(kind=") == nullptr)) {
     return;
   }
   error_at(gimple_location(call),
@@ -77,7 +80,8 @@ gcall* build_gap_error(location_t location) {
                                       "strides; pass the selector itself"));
 }
 
-// Older releases pass an associate name to an explicit-shape argument without packing it.
+// Older releases pass an associate name to an explicit-shape or contiguous argument without packing
+// it.
 void insert_gap_check(gimple_stmt_iterator& call, tree descriptor) {
   const location_t location = gimple_location(gsi_stmt(call));
   gimple_seq statements = nullptr;
@@ -114,6 +118,16 @@ bool is_associate_name(tree descriptor) {
          !chain_member(descriptor, BLOCK_VARS(DECL_INITIAL(current_function_decl)));
 }
 
+// Whether `type` is the descriptor of an assumed-shape argument with the attribute CONTIGUOUS.
+bool is_contiguous_dummy(tree type) {
+  // The front end's lang_type has no plugin header. It begins with the rank, the corank and the
+  // gfc_array_kind.
+  constexpr int kAssumedShapeContiguous = 2;
+  const int* const members = reinterpret_cast<const int*>(TYPE_LANG_SPECIFIC(type));
+  return find_element_type_name(type) != nullptr && members != nullptr &&
+         members[2] == kAssumedShapeContiguous;
+}
+
 // Checks one procedure in statement order.
 class SectionChecker {
  public:
@@ -129,13 +143,18 @@ class SectionChecker {
   }
 
  private:
+  // Whether it is the descriptor of an associate name, or of a section of one.
+  bool is_associated_descriptor(tree value) {
+    return VAR_P(value) && find_element_type_name(TREE_TYPE(value)) != nullptr &&
+           (is_associate_name(value) || associate_sections_.contains(value));
+  }
+
   void visit_assignment(gimple* statement) {
     tree target = gimple_assign_lhs(statement);
     tree value = gimple_assign_rhs1(statement);
     if (TREE_CODE(target) == COMPONENT_REF) visit_container_member(statement, target, value);
     tree descriptor = find_descriptor(value);
-    if (descriptor != NULL_TREE &&
-        (is_associate_name(descriptor) || associate_sections_.contains(descriptor))) {
+    if (descriptor != NULL_TREE && is_associated_descriptor(descriptor)) {
       descriptors_.put(target, descriptor);
       element_pointers_.add(target);
       return;
@@ -172,6 +191,9 @@ class SectionChecker {
       const tree* const descriptor = descriptors_.get(argument);
       if (descriptor != nullptr && TREE_CODE(dummy_type) == ARRAY_TYPE)
         insert_gap_check(iterator, *descriptor);
+      if (TREE_CODE(argument) == ADDR_EXPR && is_contiguous_dummy(dummy_type) &&
+          is_associated_descriptor(TREE_OPERAND(argument, 0)))
+        insert_gap_check(iterator, TREE_OPERAND(argument, 0));
     }
   }
 

@@ -79,6 +79,15 @@ struct statx read_status(const std::string& path, int flags = AT_SYMLINK_NOFOLLO
   return status;
 }
 
+bool is_directory_creation(const Call& call) {
+  return call.number == SYS_mkdir || call.number == SYS_mkdirat;
+}
+
+bool is_exclusive_creation(const Call& call) {
+  return is_directory_creation(call) ||
+         (call.effect == Effect::open && (~call.get_open_flags() & (O_CREAT | O_EXCL)) == 0);
+}
+
 // The file that link() or linkat() gives another name.
 long open_link_source(const Call& call) {
   const bool has_directories = call.number == SYS_linkat;
@@ -103,6 +112,7 @@ UndoRecorder::UndoRecorder(UndoWriter& writer, uint64_t first_barrier_count)
 std::optional<FixedMessage> UndoRecorder::record_call(UndoPosition position, const Call& call) {
   position_ = position;
   is_creating_file_ = false;
+  created_path_.clear();
   intent_.reset();
   call_records_.clear();
   call_files_.clear();
@@ -129,6 +139,10 @@ std::optional<FixedMessage> UndoRecorder::record_call(UndoPosition position, con
 void UndoRecorder::finish_call(const Call& call, long result, bool is_synced) {
   if (intent_)
     writer_.add_intent(describe_result(*intent_, call, result, is_synced), position_.barrier_count);
+  // Another rank may have removed the file that has had the name.
+  if (created_path_.empty() && result >= 0 && is_exclusive_creation(call))
+    announce_creation(resolve_call_path(call));
+  if (!created_path_.empty()) finish_creation(call, result);
   if (result < 0) return cancel_records();
   if (!is_creating_file_ && (call.get_open_flags() & O_TRUNC) == 0) return;
   const auto descriptor = static_cast<int>(result);
@@ -139,6 +153,28 @@ void UndoRecorder::finish_call(const Call& call, long result, bool is_synced) {
   const FileKey key = read_file_key(descriptor);
   files_[key] = {.is_new = true};
   if (intent->identity.inode != 0) writer_.add_created_mark(key.identity, position_.barrier_count);
+}
+
+void UndoRecorder::announce_creation(const std::string& path) {
+  const Handle parent(get_parent(path), O_PATH);
+  if (parent.get() < 0 || is_exempt_path(path)) return;
+  created_path_ = path;
+  write_intent({.kind = IntentKind::creation, .checksum = compute_creation_checksum(path)},
+               parent.get());
+}
+
+void UndoRecorder::finish_creation(const Call& call, long result) {
+  UndoIntent intent{.kind = IntentKind::creation_result,
+                    .checksum = compute_creation_checksum(created_path_)};
+  if (result >= 0) {
+    intent.identity = get_inode_identity(
+        call.effect == Effect::open ? read_status(get_descriptor_link(static_cast<int>(result)), 0)
+                                    : read_status(created_path_));
+    // Without its result, the creation stands for any file with that name.
+    if (intent.identity.inode == 0) return;
+  }
+  writer_.add_intent(intent, position_.barrier_count);
+  has_pending_creation_ = true;
 }
 
 void UndoRecorder::cancel_records() {
@@ -167,6 +203,7 @@ void UndoRecorder::write_intent(const UndoIntent& intent, int descriptor) {
   writer_.add_intent(intent, position_.barrier_count);
   // After a crash of this host, no rollback changes a file on its own disk.
   const bool is_durable = !is_on_host_local_file_system(descriptor);
+  has_pending_creation_ = false;
   if (const long result = writer_.write_intents(is_durable); result != 0)
     check_result(result, read_descriptor_path(descriptor));
 }
@@ -194,6 +231,7 @@ void UndoRecorder::record_open(const Call& call) {
   if (!status && (call.get_open_flags() & O_CREAT) != 0) {
     is_creating_file_ = true;
     save_entry(path);
+    announce_creation(path);
   } else if (status && (call.get_open_flags() & O_TRUNC) != 0) {
     save_suffix(path, 0);
   }
@@ -203,8 +241,9 @@ void UndoRecorder::record_open(const Call& call) {
 void UndoRecorder::record_creation(const Call& call) {
   UndoRecord record{.action = UndoAction::remove_path, .path = resolve_call_path(call)};
   if (find_status(record.path) && !is_hidden_path(call)) return;
-  if (call.number == SYS_mkdir || call.number == SYS_mkdirat) {
+  if (is_directory_creation(call)) {
     record.mode = S_IFDIR;
+    announce_creation(record.path);
   } else if (call.number == SYS_symlink || call.number == SYS_symlinkat) {
     record.mode = S_IFLNK;
     if (call.arguments[0] != 0)
@@ -241,6 +280,9 @@ void UndoRecorder::record_removal(const Call& call) {
   const std::string target = resolve_rename_target(call);
   const std::optional<struct stat> status = find_status(path);
   if (!status) return;
+  // The call may move or remove the new file, so that its name no longer identifies it.
+  if (std::exchange(has_pending_creation_, false))
+    check_result(writer_.write_intents(/*is_durable=*/true), path);
   // The next job has another scratch directory, so a file that moves there is removed.
   if (target.empty() || (is_exempt_path(target) && !S_ISDIR(status->st_mode)))
     return save_entry(path);

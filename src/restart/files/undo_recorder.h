@@ -52,6 +52,9 @@ class UndoRecorder {
   void record_import(const std::string& source, const std::string& target);
   void record_intent(const Call& call, int descriptor);
   void write_intent(const UndoIntent& intent, int descriptor);
+  // An empty file or directory has no bytes that show it to be the job's.
+  void announce_creation(const std::string& path);
+  void finish_creation(const Call& call, long result);
   // Lets the next change of the failed call's files have its own records.
   void cancel_records();
   // Returns an empty string if the file needs no record, or has an unknown name.
@@ -83,10 +86,13 @@ class UndoRecorder {
   std::set<EntryKey> entries_;
   // All their bytes count as the job's.
   std::set<InodeIdentity> unchecked_files_;
+  // The result of a creation is not durable yet.
+  bool has_pending_creation_ = false;
   // These belong to the present call.
   UndoPosition position_;
   std::optional<FixedMessage> failure_;
   bool is_creating_file_ = false;
+  std::string created_path_;
   std::optional<UndoIntent> intent_;
   std::vector<UndoRecordId> call_records_;
   // The keys that it has added or changed in `files_` or `timed_files_`, and in `entries_`.

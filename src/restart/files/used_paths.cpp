@@ -56,10 +56,8 @@ void remove_used_path(const PathArgument& argument) {
 // writes its bytecode again when it needs it.
 bool is_exempt_path(const std::string& path) {
   const size_t name_offset = path.rfind('/') + 1;
-  const bool is_bytecode =
-      path.ends_with("/__pycache__") ||
-      (std::string_view(path).substr(0, name_offset).ends_with("/__pycache__/") &&
-       path.find(".pyc", name_offset) != std::string::npos);
+  const bool is_bytecode = path.ends_with("/__pycache__") ||
+                           std::string_view(path).substr(0, name_offset).ends_with("/__pycache__/");
   const bool is_own_module = path.find("/share/tidemark/python/") != std::string::npos;
   return is_bytecode || is_own_module || is_scratch_path(path) ||
          is_within_directory(path, "/proc") || is_within_directory(path, "/sys");

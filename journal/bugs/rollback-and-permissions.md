@@ -1,0 +1,8 @@
+# The rollback failed halfway at a permission, and lost set-ID bits
+
+Findings: `failed_rollback_changes_files` and `rollback_drops_setgid_bit`, by the tester of the operator's tools (a model).
+
+- **Symptoms.** A resume failed in a directory that the user could write to but not read, after it had removed one result. A restored file of mode 2755 had mode 755.
+- **Causes.** `sync_directory` opens the directory for reading, and the plan checked no permission. The kernel clears the set-ID bits at an unprivileged write.
+- **Fix.** Such a directory is synced with `sync`. The plan refuses, before any change, if it cannot write to a directory whose names it changes. The bits are set again after the bytes.
+- **Tests.** The findings.
