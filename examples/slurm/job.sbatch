@@ -114,10 +114,11 @@ has_report_line() { grep -qs "$1" "$run_directory"/report-*.json; }
 has_program_succeeded() { has_report_line '^  "exit_status": 0,'; }
 
 list_manifests() { find -H "$snapshot_directory" -maxdepth 1 -name '*.manifest' "$@" 2>/dev/null; }
-# Before the first snapshot, a rank makes a mark before it changes a file or starts a subprocess. Its
-# node makes one before a wrapper starts, or the program has an effect before tdm_init_worker.
+# A rank makes a mark before it changes a file or starts a subprocess, or an undo record once a snapshot
+# has begun. Its node makes one before a wrapper starts, or the program has an effect before tdm_init_worker.
 has_change_mark() {
-  [[ -e $setup_mark_path || -n $(find -H "$snapshot_directory" -name '*.incomplete' 2>/dev/null) ]]
+  [[ -e $setup_mark_path ||
+    -n $(find -H "$snapshot_directory" '(' -name '*.incomplete' -o -name '*.record' ')' -print -quit 2>/dev/null) ]]
 }
 
 # Exits if another job that uses the state directory is running, or is waiting for its next run. Each

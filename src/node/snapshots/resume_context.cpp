@@ -89,6 +89,17 @@ void ProcessResumer::Context::await_rollback_lease(Preparation& preparation) con
   }
 }
 
+bool ProcessResumer::Context::would_change_files(const Preparation& preparation) const {
+  const auto has_longer_tee_file = [](const RankImage& image) {
+    const std::optional<WrapperState>& wrapper = image.checkpoint_streams.wrapper;
+    return wrapper && wrapper->tee && has_tee_file_grown(*wrapper->tee);
+  };
+  return !get_journal(preparation)
+              .list_entries(".record", preparation.get_barrier_count())
+              .empty() ||
+         std::ranges::any_of(preparation.images.images, has_longer_tee_file);
+}
+
 void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
   rollback_lock = ownership->open_lock(directory);
   const auto deadline = std::chrono::steady_clock::now() + options.start_timeout;
@@ -105,7 +116,7 @@ void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
       spdlog::warn("{}; waiting until the start timeout", reason);
   }
   remove_staging_directories(directory);
-  if (has_records(preparation)) get_journal(preparation).check_unfinished();
+  if (would_change_files(preparation)) get_journal(preparation).check_unfinished();
 }
 
 void ProcessResumer::Context::check_generation(const Preparation& preparation) const {
@@ -117,7 +128,7 @@ void ProcessResumer::Context::check_generation(const Preparation& preparation) c
         fmt::format("another job has changed {} since this job started; repeat the command",
                     directory.string()));
   }
-  if (has_records(preparation) && !journal.is_original(preparation.get_processes())) {
+  if (would_change_files(preparation) && !journal.is_original(preparation.get_processes())) {
     throw std::runtime_error(fmt::format(
         "{} is a copy, and its rollback would change the files of the original job; resume from "
         "the original directory",

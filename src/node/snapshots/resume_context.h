@@ -49,11 +49,7 @@ struct ProcessResumer::Context {
   UndoDirectory get_journal(const Preparation& preparation) const {
     return {directory, preparation.request.manifest.lineage_id};
   }
-  bool has_records(const Preparation& preparation) const {
-    return !get_journal(preparation)
-                .list_entries(".record", preparation.get_barrier_count())
-                .empty();
-  }
+  bool would_change_files(const Preparation& preparation) const;
 
   const NodeOptions options;
   const std::filesystem::path directory;

@@ -75,6 +75,11 @@ class UndoJournal {
     const JournalLock lock(mutex_);
     if (number == call_count_ && recorder_) recorder_->finish_call(call, result, is_synced);
   }
+  // A write without its result stands for any bytes in its range.
+  void write_results() {
+    const JournalLock lock(mutex_);
+    writer_.write_intents(/*is_durable=*/false);
+  }
   void mark_incomplete(const FixedMessage& reason);
 
  private:
@@ -272,6 +277,11 @@ void finish_undoable_call(uint64_t number, const Call& call, long result, bool i
 
 void track_snapshot_paths(const Call& call) {
   if (undo_journal != nullptr) track_used_paths(call);
+  if (call.effect != Effect::close || !is_recorded_thread || !has_undo_journal() ||
+      is_inside_journal || is_inside_library_heap())
+    return;
+  const RecordingScope recording_scope;
+  undo_journal->write_results();
 }
 
 void accept_unlogged_outputs() { is_accepting_unlogged_outputs = true; }
