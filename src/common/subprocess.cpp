@@ -265,6 +265,13 @@ bool has_descendants(pid_t process_id) {
   });
 }
 
+std::vector<pid_t> list_process_tree_ids(pid_t process_id) {
+  std::vector<pid_t> process_ids;
+  for (const ProcessStatus& process : list_process_trees({process_id}))
+    process_ids.push_back(process.process_id);
+  return process_ids;
+}
+
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
   for (const ProcessStatus& process : list_process_trees(std::move(process_ids)))
     ::kill(process.process_id, signal_number);

@@ -94,6 +94,9 @@ constexpr const char* kTracerProcessName = "tidemark-tracer";
 // A child that has ended counts until its parent has waited for it. A tracer does not count.
 bool has_descendants(pid_t process_id);
 
+// Returns the process and all its descendants.
+std::vector<pid_t> list_process_tree_ids(pid_t process_id);
+
 // Sends a signal to the given processes and to all their descendants.
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number);
 

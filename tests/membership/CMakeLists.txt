@@ -1,1 +1,2 @@
-tidemark_add_tests(membership tidemark_membership LONG_TESTS RandomFaults.* Planner.Random*)
+tidemark_add_tests(membership tidemark_membership tidemark_test_harness
+                   LONG_TESTS RandomFaults.* Planner.Random*)

@@ -1,20 +1,36 @@
 #include "membership/store/directory_store.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <fstream>
 #include <functional>
+#include <future>
 #include <thread>
 #include <utility>
 
 #include "membership/directory_test.h"
+#include "support/process.h"
 
 namespace {
 
 // Replaces the next rename() of this thread. Its argument performs the real one.
 thread_local std::function<int(const std::function<int()>&)> rename_hook;
+// Imitates an NFS server that waits for the lease of a failed client.
+std::atomic<bool> are_removals_blocked = false;
 
 }  // namespace
+
+extern "C" int unlinkat(int directory, const char* path, int flags) noexcept {
+  are_removals_blocked.wait(true);
+  return static_cast<int>(::syscall(SYS_unlinkat, directory, path, flags));
+}
+
+extern "C" int remove(const char* path) noexcept {
+  return unlinkat(AT_FDCWD, path, 0) == 0 ? 0 : unlinkat(AT_FDCWD, path, AT_REMOVEDIR);
+}
 
 extern "C" int rename(const char* source, const char* target) noexcept {
   const auto rename_file = [&] { return ::renameat(AT_FDCWD, source, AT_FDCWD, target); };
@@ -37,9 +53,17 @@ class DirectoryStoreTest : public DirectoryTest {
     }
   }
 
-  // Omits the file that the constructor creates.
-  size_t count_files() const {
-    return std::distance(fs::recursive_directory_iterator(get_store_directory()), {}) - 1;
+  // The identity, the register, its head, and one record with its directory remain.
+  void wait_until_pruned() const {
+    test::wait_until(
+        [&] {
+          try {
+            return std::distance(fs::recursive_directory_iterator(get_store_directory()), {}) == 5;
+          } catch (const fs::filesystem_error&) {
+            return false;
+          }
+        },
+        "the removal of the superseded records");
   }
 
   DirectoryStore store_{get_store_directory()};
@@ -93,7 +117,7 @@ TEST_F(DirectoryStoreTest, ConcurrentIncrementsAreNeitherLostNorRepeated) {
   }
   threads.clear();
   EXPECT_EQ(store_.read_value()->version, kThreadCount * kIncrementCount);
-  EXPECT_EQ(count_files(), 3);
+  wait_until_pruned();
 }
 
 TEST_F(DirectoryStoreTest, SwapThatWasPausedBeforeItsRenameLoses) {
@@ -104,7 +128,7 @@ TEST_F(DirectoryStoreTest, SwapThatWasPausedBeforeItsRenameLoses) {
     };
     EXPECT_FALSE(store_.compare_and_swap(version, "stale"));
     EXPECT_EQ(store_.read_value()->value, "other");
-    EXPECT_EQ(count_files(), 3);
+    wait_until_pruned();
   }
 }
 
@@ -117,7 +141,32 @@ TEST_F(DirectoryStoreTest, SwapThatWasPausedBeyondTheHistoryHasNoEffect) {
   EXPECT_THROW((void)store_.compare_and_swap(1, "stale"), StoreUnavailable);
   EXPECT_EQ(store_.read_value()->version, 71);
   swap_elsewhere(1);
-  EXPECT_EQ(count_files(), 3);
+  wait_until_pruned();
+}
+
+TEST_F(DirectoryStoreTest, SwapsDoNotWaitForTheRemovalOfOldRecords) {
+  are_removals_blocked = true;
+  auto swaps = std::async(std::launch::async, [&] { swap_elsewhere(4); });
+  EXPECT_EQ(swaps.wait_for(test::kDeadline), std::future_status::ready);
+  are_removals_blocked = false;
+  are_removals_blocked.notify_all();
+  swaps.get();
+  wait_until_pruned();
+}
+
+TEST_F(DirectoryStoreTest, RecordOfAnEarlierReleaseIsReadAndReplaced) {
+  swap_elsewhere(1);
+  const fs::path record_path = get_store_directory() / "record";
+  for (const auto& entry : fs::directory_iterator(get_store_directory() / "register")) {
+    if (!entry.is_directory()) continue;
+    fs::rename(entry.path() / "record", record_path);
+    fs::remove(entry.path());
+    fs::rename(record_path, entry.path());
+    break;
+  }
+  EXPECT_EQ(store_.read_value().value().value, "other");
+  EXPECT_TRUE(store_.compare_and_swap(1, "mine"));
+  wait_until_pruned();
 }
 
 TEST_F(DirectoryStoreTest, RetransmittedRenameIsRecognizedAsSuccess) {
@@ -135,7 +184,7 @@ TEST_F(DirectoryStoreTest, RetransmittedRenameIsRecognizedAsSuccess) {
 TEST_F(DirectoryStoreTest, DamagedOrMissingStoreIsUnavailableAndNotEmpty) {
   swap_elsewhere(1);
   for (const auto& entry : fs::directory_iterator(get_store_directory() / "register")) {
-    std::ofstream(entry.path()) << "garbage";
+    std::ofstream(entry.path() / "record") << "garbage";
   }
   EXPECT_THROW(store_.read_value(), StoreUnavailable);
   fs::remove_all(get_store_directory());

@@ -17,7 +17,11 @@ class DirectoryTest : public testing::Test {
     TIDEMARK_CHECK(::mkdtemp(pattern.data()) != nullptr);
     root_ = pattern;
   }
-  ~DirectoryTest() override { std::filesystem::remove_all(root_); }
+  // A thread of a store may still be removing old records, which fails a concurrent removal.
+  ~DirectoryTest() override {
+    for (std::error_code error; std::filesystem::exists(root_);)
+      std::filesystem::remove_all(root_, error);
+  }
 
   // Its last name is unique, like that of a job's directory.
   std::filesystem::path get_store_directory() const { return root_ / "jobs" / root_.filename(); }

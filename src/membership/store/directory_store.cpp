@@ -1,7 +1,8 @@
 // DIRECTORY/register holds one empty file, head.VERSION.SWAP_ID, and the record that it names,
-// value.VERSION.SWAP_ID. A swap writes its record and renames the head. Each head name exists only
-// once, so one rename of it succeeds, however long a competitor was paused and whatever was pruned.
-// The first swap renames a complete directory to `register`, which fails once that exists.
+// value.VERSION.SWAP_ID/record. A swap writes its record and renames the head. Each head name
+// exists only once, so one rename of it succeeds, however long a competitor was paused and whatever
+// was pruned. The first swap renames a complete directory to `register`, which fails once that
+// exists.
 #include "membership/store/directory_store.h"
 
 #include <fcntl.h>
@@ -13,6 +14,7 @@
 #include <random>
 #include <sstream>
 
+#include "common/detached_task.h"
 #include "common/fields.h"
 #include "common/files.h"
 #include "common/posix.h"
@@ -48,6 +50,15 @@ void write_file(const fs::path& path, std::string_view content) {
   check_system_call(::fsync(file.get()), path);
 }
 
+// Removing a file that a failed NFS client has read takes the server's lease, and locks the file's
+// directory on this host meanwhile. So each record has a directory of its own.
+void write_record(const fs::path& register_path, const Record& record) {
+  const fs::path directory = register_path / get_file_name("value", record);
+  create_private_directory(directory);
+  write_file(directory / "record", encode_string(record));
+  sync_directory(directory);
+}
+
 // A concurrent swap can hide the head from a listing or prune its record, so reads are repeated.
 std::optional<Record> read_record(const fs::path& directory) {
   const fs::path register_path = directory / "register";
@@ -57,8 +68,11 @@ std::optional<Record> read_record(const fs::path& directory) {
     for (const fs::directory_entry& entry : fs::directory_iterator(register_path)) {
       const std::string name = entry.path().filename();
       if (!name.starts_with("head.")) continue;
+      const fs::path path = register_path / ("value" + name.substr(name.find('.')));
       std::ostringstream content;
-      content << std::ifstream(register_path / ("value" + name.substr(name.find('.')))).rdbuf();
+      // The record of an earlier release is a file.
+      std::error_code ignored;
+      content << std::ifstream(fs::is_directory(path, ignored) ? path / "record" : path).rdbuf();
       auto record = decode_string<Record>(content.str());
       if (record && !record->swap_ids.empty()) return record;
     }
@@ -104,11 +118,18 @@ void prune_records(const fs::path& register_path, uint64_t version) {
   }
 }
 
+// The swap does not wait for the removals; see write_record(). A later one removes what remains.
+void start_pruning(const fs::path& register_path, uint64_t version) {
+  start_detached_task([directory = open_file(register_path, O_DIRECTORY), version] {
+    prune_records(fmt::format("/proc/self/fd/{}", directory.get()), version);
+  });
+}
+
 bool install_first_record(const fs::path& directory, const Record& record) {
   const fs::path staging_path = directory / get_file_name("staging", record);
   create_private_directory(staging_path);
   open_file(staging_path / get_file_name("head", record), O_WRONLY | O_CREAT);
-  write_file(staging_path / get_file_name("value", record), encode_string(record));
+  write_record(staging_path, record);
   sync_directory(staging_path);
   if (commit_by_rename(directory, record, staging_path, directory / "register")) return true;
   remove_if_possible(staging_path);
@@ -118,7 +139,14 @@ bool install_first_record(const fs::path& directory, const Record& record) {
 bool install_next_record(const fs::path& directory, const Record& current, const Record& record) {
   const fs::path register_path = directory / "register";
   const fs::path record_path = register_path / get_file_name("value", record);
-  write_file(record_path, encode_string(record));
+  try {
+    write_record(register_path, record);
+  } catch (const std::system_error&) {
+    // A later swap may have pruned the record's directory.
+    if (read_record(directory).value_or(current).version == current.version) throw;
+    remove_if_possible(record_path);
+    return false;
+  }
   // After a power loss, the new head must not exist without its record.
   sync_directory(register_path);
   if (!commit_by_rename(directory, record, register_path / get_file_name("head", current),
@@ -126,7 +154,7 @@ bool install_next_record(const fs::path& directory, const Record& current, const
     remove_if_possible(record_path);
     return false;
   }
-  prune_records(register_path, record.version);
+  start_pruning(register_path, record.version);
   return true;
 }
 

@@ -32,6 +32,8 @@ void DetachedReplay::start_process(ReplayFiles files) try {
                                              std::bind_front(&DetachedReplay::handle_exit, this));
   channel_->close_worker_descriptors();
   watchdog_.emplace(context_.options.start_timeout, files.longest_input_gap);
+  storage_waits_.emplace(*process_, context_.options.start_timeout,
+                         context_.options.unavailable_timeout);
   // A failed audit loses no data, and its files may be retired while it runs.
   if (!settings_.pages.empty()) rebuild_files_ = std::move(files);
 } catch (const std::system_error& error) {
@@ -40,6 +42,7 @@ void DetachedReplay::start_process(ReplayFiles files) try {
 
 void DetachedReplay::handle_report(ReplayReport report) {
   watchdog_->record_progress();
+  storage_waits_->record_progress();
   std::visit(
       Overloaded{[&](ReplayStarted) { channel_->send_reply(Acknowledged{}); },
                  [](ReplayProgress) {}, [](const HostLocalOutput&) {}, [](const HostDependency&) {},
@@ -77,7 +80,8 @@ void DetachedReplay::advance_time(ReplayWatchdog::Duration tick) {
   }
   if (!watchdog_) return;
   if (wait_status_ && !channel_->has_unread_requests()) return handle_early_exit(*wait_status_);
-  if (auto reason = watchdog_->advance_time(tick)) finish_replay(std::move(*reason));
+  if (auto reason = watchdog_->advance_time(tick - storage_waits_->advance_time(tick)))
+    finish_replay(std::move(*reason));
 }
 
 void DetachedReplay::finish_replay(std::string error) {

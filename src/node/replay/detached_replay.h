@@ -2,6 +2,7 @@
 
 #include "node/workers/process_launcher.h"
 #include "node/workers/replay_watchdog.h"
+#include "node/workers/storage_wait_meter.h"
 #include "node/workers/worker_supervisor.h"
 
 namespace tidemark {
@@ -39,10 +40,11 @@ class DetachedReplay {
   std::function<void(ReplayOutcome)> on_finished_;
   std::vector<PageImage> pages_;
   std::optional<ReplayWatchdog> watchdog_;
+  std::optional<StorageWaitMeter> storage_waits_;
   std::unique_ptr<NodeChannel> channel_;
   // The process may map them.
   std::shared_ptr<const ExternalChunks> external_chunks_;
-  std::shared_ptr<void> process_;
+  std::shared_ptr<const pid_t> process_;
   // Set once the process has ended, whose last reports may still be in the channel.
   std::optional<int> wait_status_;
   // For another process, if SIGKILL or SIGTERM ends the current one. An audit does not keep them.

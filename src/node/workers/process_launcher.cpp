@@ -9,9 +9,9 @@
 
 namespace tidemark {
 
-std::shared_ptr<void> ProcessLauncher::start_process(SubprocessOptions options,
-                                                     const NodeChannel& channel,
-                                                     WorkerProcess::ExitHandler on_exit) {
+std::shared_ptr<const pid_t> ProcessLauncher::start_process(SubprocessOptions options,
+                                                            const NodeChannel& channel,
+                                                            WorkerProcess::ExitHandler on_exit) {
   options.blocked_signals = get_signals_blocked_for_restore();
   const auto child = std::make_shared<Child>();
   const std::weak_ptr weak_child = child;
@@ -23,7 +23,8 @@ std::shared_ptr<void> ProcessLauncher::start_process(SubprocessOptions options,
                            if (handler) handler(wait_status);
                          });
   children_.push_back(child);
-  return {nullptr, [weak_child](void*) {
+  return {new pid_t(child->process->get_process_id()), [weak_child](const pid_t* process_id) {
+            delete process_id;
             const std::shared_ptr<Child> running = weak_child.lock();
             if (!running) return;
             running->on_exit = {};

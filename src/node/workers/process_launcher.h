@@ -13,10 +13,11 @@ class ProcessLauncher {
  public:
   explicit ProcessLauncher(asio::io_context& io_context) : io_context_(io_context) {}
 
-  // Destroying the result kills the process and cancels `on_exit`. Throws std::system_error.
-  [[nodiscard]] std::shared_ptr<void> start_process(SubprocessOptions options,
-                                                    const NodeChannel& channel,
-                                                    WorkerProcess::ExitHandler on_exit);
+  // Returns the ID of the process. Destroying the result kills the process and cancels `on_exit`.
+  // Throws std::system_error.
+  [[nodiscard]] std::shared_ptr<const pid_t> start_process(SubprocessOptions options,
+                                                           const NodeChannel& channel,
+                                                           WorkerProcess::ExitHandler on_exit);
   // Kills and reaps all processes, so that the node's processor time includes theirs.
   void end_processes() { children_.clear(); }
 

@@ -9,7 +9,8 @@
 namespace tidemark {
 
 // Detects a replay that makes no progress. It counts its owner's ticks instead of reading a clock,
-// so the time in which the whole node was stopped does not count.
+// so the time in which the whole node was stopped does not count. The owner subtracts the time of a
+// StorageWaitMeter from them.
 class ReplayWatchdog {
  public:
   using Duration = std::chrono::steady_clock::duration;

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "common/progress.h"
 #include "restart/system/disk_calls.h"
 
 namespace tidemark {
@@ -68,7 +69,10 @@ WorkerProcess::WorkerProcess(asio::io_context& io_context, SubprocessOptions opt
                              const NodeChannel& channel, ExitHandler on_exit)
     : on_exit_(std::move(on_exit)),
       child_signals_(io_context, {SIGCHLD}, [this](int) { report_exit(); }),
-      process_(add_channel(std::move(options), channel)) {}
+      process_(add_channel(std::move(options), channel)) {
+  // One handler may start hundreds of processes, and each start waits for its execve().
+  record_progress();
+}
 
 void WorkerProcess::detect_blocked_exit() {
   if (has_exited()) return;

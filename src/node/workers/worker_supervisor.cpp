@@ -86,6 +86,10 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
         io_context_, process, *worker.channel,
         [this, rank](int wait_status) { handle_exit(rank, wait_status); });
     worker.channel->close_worker_descriptors();
+    if (is_restart || start.replay) {
+      worker.storage_waits.emplace(worker.process->get_process_id(), options_.start_timeout,
+                                   options_.unavailable_timeout);
+    }
     workers_[rank] = std::move(worker);
     asio::post(io_context_, [this, rank] { replicate_setup_usage(rank); });
   } catch (const std::system_error& error) {
@@ -234,6 +238,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
       handlers_.on_view_file(rank, std::move(view));
     }
     worker.watchdog.reset();
+    worker.storage_waits.reset();
     if (worker.is_restart) {
       metrics_.record_restart(rank, std::chrono::steady_clock::now() - worker.start_time);
     }
@@ -298,6 +303,7 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   if (std::holds_alternative<ShellCommandStarted>(report)) return worker.begin_shell_command();
   if (std::holds_alternative<ShellCommandEnded>(report)) return worker.end_shell_command();
   if (worker.watchdog) worker.watchdog->record_progress();
+  if (worker.storage_waits) worker.storage_waits->record_progress();
   if (const auto* replayed = std::get_if<ReplayedPages>(&report))
     worker.replayed_pages.push_back(replayed->image);
   if (std::holds_alternative<ReplayFinished>(report))
@@ -355,13 +361,15 @@ void WorkerSupervisor::fail_replay(Rank rank, const std::string& reason) {
 void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
   replicate_setup_usage(Rank{0});
   for (auto& [rank, worker] : workers_) {
-    worker.running_time += tick;
+    const auto counted_time =
+        worker.storage_waits ? tick - worker.storage_waits->advance_time(tick) : tick;
+    worker.running_time += counted_time;
     worker.streams->check_output();
     worker.wrapper->check_streams();
     if (worker.streams->has_read_other_input()) return;
     if (worker.is_finalized) worker.process->detect_blocked_exit();
     if (!worker.watchdog) continue;
-    if (const auto reason = worker.watchdog->advance_time(tick))
+    if (const auto reason = worker.watchdog->advance_time(counted_time))
       return fail_replay(Rank{rank}, *reason);
   }
 }

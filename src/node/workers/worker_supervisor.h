@@ -14,6 +14,7 @@
 #include "node/workers/process_fence.h"
 #include "node/workers/replay_watchdog.h"
 #include "node/workers/steal_monitor.h"
+#include "node/workers/storage_wait_meter.h"
 #include "node/workers/worker_environment.h"
 #include "node/workers/worker_exit.h"
 #include "node/workers/worker_process.h"
@@ -157,7 +158,8 @@ class WorkerSupervisor {
     std::unique_ptr<WrapperMonitor> wrapper;
     std::unique_ptr<WorkerProcess> process;
     std::chrono::steady_clock::time_point start_time;
-    // The sum of its ticks, which omits the time in which the job was suspended.
+    // The sum of its ticks, which omits the time in which the job was suspended, and
+    // `storage_waits`.
     ReplayWatchdog::Duration running_time{};
     bool is_restart = false;
     // See add_worker_environment().
@@ -176,6 +178,8 @@ class WorkerSupervisor {
     std::vector<std::string> code_paths;
     // It is set while the worker replays.
     std::optional<ReplayWatchdog> watchdog;
+    // It is set until a restarted or resumed worker initializes.
+    std::optional<StorageWaitMeter> storage_waits;
     bool is_initialized = false;
     bool may_have_successor = false;
     bool is_restartable = false;

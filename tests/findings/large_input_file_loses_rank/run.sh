@@ -10,7 +10,7 @@ touch pause.{1,replayed,2,3}
 job_timeout_seconds=170
 start_job job.log --nodes 2 --memory-limit 600M -- ./program "$file_mib" "${PROGRESS_INTERVAL_MIB:-$file_mib}"
 
-get_process_id() { tidemark status --run-directory run | sed -n 's/^ *rank 0 (.*pid \([0-9]*\).*/\1/p'; }
+get_process_id() { grep -lsxz TIDEMARK_RANK=0 /proc/[0-9]*/environ | cut -d / -f 3; }
 has_reached() { grep -q -e "WAITING for $1" -e "is lost" job.log; }
 wait_for_pause() {
   wait_until 100 has_reached "$1" && ! grep -q "is lost" job.log && return
