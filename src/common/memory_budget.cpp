@@ -172,9 +172,9 @@ uint64_t MemoryBudget::find_sufficient_limit_mib(const JobShape& job, Requiremen
   }
 }
 
-bool MemoryBudget::fits_expected_use(const JobShape& job) const {
+bool MemoryBudget::fits_expected_use(const JobShape& job, uint64_t private_bytes) const {
   const ShardLoad load = job.get_load_after_failure();
-  return get_required_bytes(job, job.get_rewrite_bytes()) +
+  return get_required_bytes(job, job.get_rewrite_bytes() + private_bytes) +
              get_detached_replay_bytes(job, load.rank_count - job.get_load().rank_count) <=
          get_usable_bytes();
 }

@@ -118,8 +118,8 @@ class MemoryBudget {
   uint64_t get_max_shard_growth_bytes(const JobShape& job) const;
 
   // Whether the job fits after the failure of one machine if each rank needs
-  // JobShape::get_rewrite_bytes().
-  bool fits_expected_use(const JobShape& job) const;
+  // JobShape::get_rewrite_bytes() and `private_bytes`.
+  bool fits_expected_use(const JobShape& job, uint64_t private_bytes = 0) const;
   // `failed_unit` is what the description calls the machine.
   RecoveryForecast forecast_recovery(const JobShape& job,
                                      const std::string& failed_unit = "one machine") const;

@@ -165,6 +165,11 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     if (cluster_.options_.is_restartable && configuration->get_primary(ShardId{0}) == self_.node) {
       schedule_action(10ms, [](Node& node) { node.machine_.report_worker_mode(true); });
     }
+    if (cluster_.refuses_copies(*configuration, self_.node)) {
+      schedule_action(1ms, [epoch = configuration->epoch](Node& node) {
+        node.machine_.refuse_copies(epoch, "the node lacks the memory");
+      });
+    }
     if (configuration->is_transitional() &&
         configuration->get_primary(configuration->get_metadata_shard()) == self_.node) {
       schedule_copy_completion(configuration->epoch);
@@ -310,6 +315,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       if (!configuration.moving_ranks.empty() && !node.cluster_.options_.are_moves_completed)
         return;
       for (const Member& member : configuration.members) {
+        if (node.cluster_.refuses_copies(configuration, member.node)) return;
         const Node* peer = node.find_node(member);
         if (peer == nullptr || !peer->configuration_ || peer->configuration_->epoch != epoch) {
           return node.schedule_copy_completion(epoch);
@@ -496,6 +502,11 @@ bool Cluster::has_lease(uint32_t index) const {
     if (nodes_[index]->can_run_rank(rank)) return true;
   }
   return false;
+}
+
+bool Cluster::refuses_copies(const Configuration& configuration, NodeId node) const {
+  return options_.small_nodes.contains(to_index(node)) &&
+         can_refuse_copies(options_.layout, configuration, node);
 }
 
 void Cluster::verify_fencing() const {

@@ -25,6 +25,8 @@ struct ClusterOptions {
   bool are_moves_completed = true;
   // If it is not empty, ranks cannot move, for this reason.
   std::string move_obstacle;
+  // These nodes refuse all joining replicas that they may.
+  std::set<uint32_t> small_nodes;
 };
 
 enum class StoreState { available, failing, hung, delaying_swaps, restoring };
@@ -130,6 +132,7 @@ class Cluster {
   void start_incarnation(uint32_t index, unsigned eviction_count,
                          NetworkFault network_fault = NetworkFault::none);
   StoreResult execute_store_call(const std::shared_ptr<const JobRecord>& proposal);
+  bool refuses_copies(const Configuration& configuration, NodeId node) const;
   void verify_fencing() const;
 
   ClusterOptions options_;

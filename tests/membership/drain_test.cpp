@@ -129,6 +129,55 @@ TEST(Drain, ImmovableRankCancelsOneAttemptWithItsCause) {
   }
 }
 
+TEST(Drain, TargetWithoutMemoryCancelsIt) {
+  auto options = create_options(create_layout(4, 6, 2, 1));
+  options.small_nodes = {3};
+  Cluster cluster(options);
+  cluster.start_job();
+  const Configuration initial = cluster.get_configuration();
+  Drain drain(cluster, options.layout, 0, {1});
+  ASSERT_TRUE(drain.wait_for_state(DrainState::refused));
+  EXPECT_EQ(drain.poll_state().reason, "the node lacks the memory");
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.get_records().size(), 3);
+  EXPECT_EQ(cluster.get_configuration().shards, initial.shards);
+}
+
+TEST(Drain, SpareWithoutMemoryGetsNoReplicaAfterACrash) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    auto options = create_options(create_layout(5, 8, 2, 1, seed % 2), seed);
+    options.small_nodes = {4};
+    Cluster cluster(options);
+    cluster.start_job();
+    seed / 2 % 2 == 0 ? cluster.kill_node(seed / 4 % 4) : cluster.destroy_node(seed / 4 % 4);
+    cluster.run_for(120s);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.is_settled(); }, 5s));
+    EXPECT_FALSE(has_missing_copies(options.layout, cluster.get_configuration()));
+    EXPECT_FALSE(holds_replicas(cluster.get_configuration(), {NodeId{4}}));
+    // The attempts to use the spare become rarer.
+    EXPECT_LT(cluster.get_records().size(), 20);
+  }
+}
+
+// Two nodes would need the memory for 8 replicas each.
+TEST(Drain, SimultaneousRequestsLeaveMemoryForAllShards) {
+  const auto options = create_options(create_layout(8, 8));
+  Cluster cluster(options);
+  cluster.start_job();
+  std::vector<Drain> drains;
+  for (uint32_t index = 0; index < 8; ++index) {
+    cluster.get_machine(index).report_load_cost({.available_bytes = 7, .shard_bytes = 1});
+    if (index >= 2)
+      drains.emplace_back(cluster, options.layout, index, std::set{index}).poll_state();
+  }
+  ASSERT_TRUE(drains.front().wait_for_start());
+  const JobRecord& record = *cluster.get_records().back().record;
+  EXPECT_GT(record.withdrawing.value().nodes.size(), 1);
+  for (const ShardLoad& load : count_loads(options.layout, record.configuration))
+    EXPECT_LE(load.shard_count, 7);
+}
+
 TEST(Drain, JobThatIsNotRestartableReleasesOnlyNodesWithoutReplicas) {
   auto options = create_options(create_layout(5, 6, 2, 2));
   options.is_restartable = false;

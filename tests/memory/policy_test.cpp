@@ -115,6 +115,26 @@ TEST_F(MemoryPolicy, RootReportsTheRiskOfTheRegionsAndEachNodeThatOfItsRanks) {
               Optional(testing::StartsWith("600 MiB of shared memory")));
 }
 
+// The 6 replicas and 3 ranks after a failure take 480 MiB, which leaves 144 MiB for each rank.
+TEST_F(MemoryPolicy, PrivateMemoryThatFitsOnlyBeforeAFailureIsReported) {
+  state_.lasting_child_bytes = (24 + 2 * 144) * kMebibyte;
+  EXPECT_EQ(describe_recovery_risk(budget_, state_, false), std::nullopt);
+  state_.lasting_child_bytes += 2 * kMebibyte;
+  EXPECT_THAT(describe_recovery_risk(budget_, state_, false),
+              Optional(HasSubstr("has 145 MiB of private memory, so 3 ranks may not fit")));
+}
+
+TEST_F(MemoryPolicy, OverloadIsExpectedBeforeJoiningReplicasArrive) {
+  state_.load.shard_count = 26;
+  EXPECT_FALSE(decide_limits().is_overload_expected);
+  state_.shape.measured_rank_bytes = 41 * kMebibyte;
+  EXPECT_TRUE(decide_limits().is_overload_expected);
+  state_.shape.measured_rank_bytes = 0;
+  state_.load.shard_count = 27;
+  EXPECT_TRUE(decide_limits().is_overload_expected);
+  EXPECT_EQ(decide_limits().failure_reason, std::nullopt);
+}
+
 // After the failure, each rank holds pages, twins and diffs of another home, each replica holds the
 // diffs of all its pages, and migration has enlarged all shards as far as it may.
 TEST_F(MemoryPolicy, EveryLimitThatTheForecastAcceptsHoldsTheLargestUseAfterAFailure) {

@@ -16,6 +16,7 @@ struct FailureAssessment {
   std::optional<WithdrawalRequest> withdrawal;
   // The caller also adds the drains that can begin.
   std::vector<DrainRequest> drains;
+  std::optional<std::string> copy_refusal;
 };
 
 FailureAssessment assess_failures(const NodeView& view, const FailureDetector& detector,

@@ -52,6 +52,8 @@ class MachineHost {
   virtual void set_store_members(uint64_t version, std::vector<NodeId> members) = 0;
   // See MembershipStore::resign_leadership().
   virtual void resign_store_leadership() = 0;
+  // See MembershipStore::find_drain_obstacle().
+  virtual bool can_store_continue(const std::vector<NodeId>& /*remaining_nodes*/) { return true; }
   // See MembershipStore::is_restoring_redundancy().
   virtual bool is_store_restoring(const std::vector<Member>& members) = 0;
 

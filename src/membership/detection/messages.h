@@ -109,8 +109,16 @@ struct LargeProbe {
 };
 
 // `exited` stands for ExitEvidence::proof, and `closed` for ExitEvidence::fin. With `failed_start`,
-// a node asks for its own eviction, because it cannot start a rank.
-enum class EvictionCause : uint8_t { exited, timeout, failed_link, closed, failed_start };
+// a node asks for its own eviction, because it cannot start a rank. With `lacks_memory` it does so
+// because it cannot hold its joining replicas.
+enum class EvictionCause : uint8_t {
+  exited,
+  timeout,
+  failed_link,
+  closed,
+  failed_start,
+  lacks_memory
+};
 
 struct Eviction {
   NodeId node{};
@@ -125,7 +133,8 @@ struct Eviction {
   }
   // The node is alive, so the eviction can wait for others, and must not lose a shard with them.
   bool is_deferrable() const {
-    return cause == EvictionCause::failed_link || cause == EvictionCause::failed_start;
+    return cause == EvictionCause::failed_link || cause == EvictionCause::failed_start ||
+           cause == EvictionCause::lacks_memory;
   }
   TIDEMARK_FIELDS(node, cause, detection_ms, peer)
 };
@@ -174,13 +183,16 @@ struct ChangeRequest {
   std::vector<DrainRequest> drains;
   // Why `can_move_ranks` is false, if that is known.
   std::string move_obstacle;
+  // Why the sender cannot hold its joining replicas, which no shard needs for its number of copies.
+  std::optional<std::string> copy_refusal;
 
   size_t get_item_count() const {
     return evictions.size() + failed_ranks.size() + size_t{are_copies_complete} +
-           size_t{result.has_value()} + size_t{withdrawal.has_value()} + drains.size();
+           size_t{result.has_value()} + size_t{withdrawal.has_value()} + drains.size() +
+           size_t{copy_refusal.has_value()};
   }
   TIDEMARK_FIELDS(evictions, failed_ranks, are_copies_complete, can_move_ranks, result, withdrawal,
-                  fallback_index, relocated_ranks, drains, move_obstacle)
+                  fallback_index, relocated_ranks, drains, move_obstacle, copy_refusal)
 };
 
 struct JoinRequest {};

@@ -176,7 +176,8 @@ JobRecord NodeView::create_successor(Configuration configuration) const {
           .completed_copy_count = record->completed_copy_count,
           .drained_nodes = record->drained_nodes,
           .last_cancelled_drain = record->last_cancelled_drain,
-          .drain_epochs = record->drain_epochs};
+          .drain_epochs = record->drain_epochs,
+          .memory_limit_bytes = record->memory_limit_bytes};
 }
 
 void NodeView::send_message(NodeId node, MessageBody body) const {

@@ -56,6 +56,8 @@ struct NodeView {
   // The last time at which a message arrived from each node that was no member.
   std::map<NodeId, Duration> non_member_contact_times;
   PauseHistory pauses;
+  // What shards and ranks take on this node.
+  LoadCost load_cost;
 
   NodeId get_node() const { return options.self.node; }
   uint32_t get_node_count() const { return options.layout.host_indices.size(); }

@@ -30,6 +30,15 @@ DrainView get_drain_view(const NodeView& view) {
   return {view.record, view.is_member, view.is_job_restartable(), view.is_drained()};
 }
 
+std::vector<NodeId> list_remaining_nodes(const Configuration& configuration,
+                                         const std::set<NodeId>& nodes) {
+  std::vector<NodeId> remaining_nodes;
+  for (const Member& member : configuration.members) {
+    if (!nodes.contains(member.node)) remaining_nodes.push_back(member.node);
+  }
+  return remaining_nodes;
+}
+
 bool holds_replicas(const Configuration& configuration, const std::set<NodeId>& nodes) {
   return std::ranges::any_of(configuration.shards, [&](const ShardPlacement& shard) {
     return std::ranges::any_of(

@@ -38,6 +38,10 @@ struct DrainAssessment {
 DrainView get_drain_view(const NodeView& view);
 DrainAssessment assess_drain(const JobLayout& layout, const DrainView& view,
                              const DrainRequest& request);
+// The members that are not in `nodes`.
+std::vector<NodeId> list_remaining_nodes(const Configuration& configuration,
+                                         const std::set<NodeId>& nodes);
+
 bool holds_replicas(const Configuration& configuration, const std::set<NodeId>& nodes);
 
 }  // namespace tidemark::membership

@@ -173,6 +173,7 @@ std::optional<JobRecord> Formation::plan_record() const {
       .shape = get_job_shape(view_.options.layout),
       .configuration = plan_initial_configuration(view_.options.layout, get_present_members())};
   record.configuration.job_id = record.job_id;
+  record.memory_limit_bytes = view_.options.memory_limit_bytes;
   if ((!ended_record_ || lost_version_ != 0) && has_restarted()) {
     // The read may have been stale, but this swap fails if the store holds the job.
     record.configuration.members.clear();

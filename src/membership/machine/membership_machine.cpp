@@ -434,6 +434,13 @@ void MembershipMachine::advance_member() {
       !has_missing_copies(view_.options.layout, configuration)) {
     assessment.evictions.push_back({view_.get_node(), EvictionCause::failed_start});
   }
+  if (refused_epoch_ == configuration.epoch) {
+    if (has_missing_copies(view_.options.layout, configuration)) {
+      assessment.evictions.push_back({view_.get_node(), EvictionCause::lacks_memory});
+    } else {
+      assessment.copy_refusal = copy_refusal_;
+    }
+  }
   assessment.withdrawal = withdrawal_.get_request();
   for (const DrainRequest& drain : drains_) {
     if (assess_drain(view_.options.layout, get_drain_view(), drain).state == DrainState::ready)
@@ -506,6 +513,12 @@ void MembershipMachine::report_protection(bool is_protected) {
 
 void MembershipMachine::report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate) {
   requester_.report_worker_failure(rank, incarnation, must_relocate);
+  advance_state();
+}
+
+void MembershipMachine::refuse_copies(Epoch epoch, std::string reason) {
+  refused_epoch_ = epoch;
+  copy_refusal_ = std::move(reason);
   advance_state();
 }
 

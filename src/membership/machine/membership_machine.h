@@ -39,9 +39,10 @@ class MembershipMachine {
 
   void report_worker_mode(bool is_restartable, std::chrono::seconds setup_time = {});
   void report_protection(bool is_protected);
-  void report_load_cost(const LoadCost& cost) { withdrawal_.set_load_cost(cost); }
+  void report_load_cost(const LoadCost& cost) { view_.load_cost = cost; }
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   void report_failed_start() { has_failed_start_ = true; }
+  void refuse_copies(Epoch epoch, std::string reason);
   void report_copies_complete(Epoch epoch, bool can_move_ranks, std::string move_obstacle = {});
   void set_drain_requests(std::vector<DrainRequest> requests) { drains_ = std::move(requests); }
   void end_job(JobResult result);
@@ -115,6 +116,9 @@ class MembershipMachine {
   std::vector<DrainRequest> drains_;
   Duration first_record_time_{};
   bool has_failed_start_ = false;
+  // The arguments of refuse_copies().
+  std::optional<Epoch> refused_epoch_;
+  std::string copy_refusal_;
   // The end of the last pause that may have caused an eviction.
   Duration long_pause_time_ = kDistantPast;
   bool is_finished_ = false;

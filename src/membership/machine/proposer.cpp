@@ -40,6 +40,8 @@ std::string describe_eviction(NodeId origin, const Eviction& eviction) {
         to_index(origin));
   }
   if (eviction.cause == EvictionCause::failed_start) return prefix + " (it cannot start a rank)";
+  if (eviction.cause == EvictionCause::lacks_memory)
+    return prefix + " (it lacks the memory for its replicas; see --memory-limit)";
   if (eviction.cause == EvictionCause::timeout) {
     return fmt::format("{} (no answer to node {} for {:.2f} s)", prefix, to_index(origin),
                        detection_seconds);
@@ -147,6 +149,9 @@ std::optional<JobRecord> Proposer::plan_record() {
     ended.exit_status = result_->exit_status;
     ended.reason = result_->reason;
     return view_.create_successor(std::move(ended));
+  }
+  for (const auto& [origin, request] : requests_) {
+    if (request.value.copy_refusal) return plan_refusal(*request.value.copy_refusal);
   }
   // Any other successor would discard the finished copies.
   for (const auto& [origin, request] : requests_) {
@@ -259,18 +264,11 @@ JobRecord Proposer::plan_completion(const ChangeRequest& request) const {
   if (is_leaving) record.configuration.reason += "; " + record_departure(record, *withdrawing);
   if (has_shard_in_one_domain(view_.options.layout, record.configuration))
     record.configuration.reason += "; a shard has all copies in one failure domain";
-  if (!can_move_ranks && withdrawing && withdrawing->is_drain()) {
-    record.configuration.reason += "; the drain is cancelled";
-    record.last_cancelled_drain = {record.configuration.epoch, withdrawing->nodes,
-                                   request.move_obstacle.empty()
-                                       ? "a rank has neither checkpoints nor TDM_RESTARTABLE"
-                                       : request.move_obstacle.substr(0, kMaxMoveObstacleSize)};
-    keep_cancelled_counts(record);
-  } else if (!can_move_ranks && !view_.record->configuration.moving_ranks.empty()) {
-    record.configuration.reason += "; the move of ranks is cancelled";
-    keep_cancelled_counts(record);
-    ++(withdrawing ? record.cancelled_withdrawal_count : record.cancelled_rebalancing_count);
-    record.could_move_ranks = false;
+  if (!can_move_ranks && (!view_.record->configuration.moving_ranks.empty() ||
+                          (withdrawing && withdrawing->is_drain()))) {
+    record_cancellation(record, request.move_obstacle.empty()
+                                    ? "a rank has neither checkpoints nor TDM_RESTARTABLE"
+                                    : request.move_obstacle);
   }
   return record;
 }

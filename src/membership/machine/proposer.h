@@ -61,11 +61,17 @@ class Proposer {
                                                  std::vector<std::string> reasons) const;
   bool must_wait_for_store() const;
   JobRecord plan_completion(const ChangeRequest& request) const;
+  // Cancels the epoch's copies, which a node has refused for `reason`.
+  JobRecord plan_refusal(const std::string& reason) const;
+  // `record` has a configuration without the moves that the view's record has planned.
+  void record_cancellation(JobRecord& record, const std::string& obstacle) const;
   // `record` has a configuration without the nodes. Returns a part of its reason.
   std::string record_departure(JobRecord& record, const WithdrawingNodes& withdrawing) const;
   // The nodes of the running drain and of the requests that can extend it, if there is one.
-  std::optional<std::set<NodeId>> merge_drain_requests() const;
-  std::optional<JobRecord> plan_requested_drain() const;
+  std::optional<std::set<NodeId>> merge_drain_requests();
+  // Whether the other members have the memory and the hosts for a drain of `nodes`.
+  bool can_spare_nodes(const std::set<NodeId>& nodes) const;
+  std::optional<JobRecord> plan_requested_drain();
   std::optional<JobRecord> plan_requested_withdrawal() const;
   std::optional<JobRecord> plan_rebalancing();
   bool is_retry_due(uint32_t cancelled_count) const;
@@ -84,6 +90,8 @@ class Proposer {
   std::map<NodeId, std::set<NodeId>> confirmations_;
   std::vector<NodeId> awaited_nodes_;
   Duration revocation_time_ = kDistantPast;
+  // When no request could extend the running drain.
+  Duration failed_drain_check_time_ = kDistantPast;
   // The first requested result is final.
   std::optional<JobResult> result_;
   Duration result_deadline_{};

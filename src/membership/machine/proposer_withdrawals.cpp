@@ -10,6 +10,8 @@ namespace {
 
 // The signals of machines that are reclaimed together arrive in different ticks.
 constexpr Duration kDrainBatchingDelay = 150ms;
+// A check of the memory plans several withdrawals, which takes time in a large job.
+constexpr Duration kDrainCheckInterval = 1s;
 
 }  // namespace
 
@@ -44,10 +46,14 @@ std::optional<JobRecord> Proposer::plan_requested_withdrawal() const {
 }
 
 // A drain that ran by itself would move ranks to nodes that are about to leave too.
-std::optional<std::set<NodeId>> Proposer::merge_drain_requests() const {
+std::optional<std::set<NodeId>> Proposer::merge_drain_requests() {
   const std::optional<WithdrawingNodes>& withdrawing = view_.record->withdrawing;
   std::set<NodeId> nodes;
   if (withdrawing && withdrawing->is_drain()) nodes = withdrawing->nodes;
+  const bool is_running = !nodes.empty();
+  if (view_.now - failed_drain_check_time_ < kDrainCheckInterval) return std::nullopt;
+  // Each element extends the previous one by a request.
+  std::vector<std::set<NodeId>> unions;
   bool is_due = false;
   for (const auto& [origin, request] : requests_) {
     // Such a request changes the record soon, and a new drain would discard the finished copies.
@@ -59,13 +65,27 @@ std::optional<std::set<NodeId>> Proposer::merge_drain_requests() const {
           DrainState::ready)
         continue;
       nodes = std::move(merged.nodes);
+      unions.push_back(nodes);
       is_due |= view_.now - request.first_time >= kDrainBatchingDelay;
     }
   }
-  return is_due ? std::optional(nodes) : std::nullopt;
+  if (!is_due) return std::nullopt;
+  // The requester has checked a drain that is alone. The requests that are left out are checked
+  // again when this drain has ended.
+  const auto end = std::partition_point(unions.begin() + (is_running ? 0 : 1), unions.end(),
+                                        std::bind_front(&Proposer::can_spare_nodes, this));
+  if (end != unions.begin()) return *std::prev(end);
+  failed_drain_check_time_ = view_.now;
+  return std::nullopt;
 }
 
-std::optional<JobRecord> Proposer::plan_requested_drain() const {
+bool Proposer::can_spare_nodes(const std::set<NodeId>& nodes) const {
+  const Configuration& current = view_.record->configuration;
+  return view_.host.can_store_continue(list_remaining_nodes(current, nodes)) &&
+         has_memory_for_withdrawal(view_.options.layout, current, nodes, view_.load_cost);
+}
+
+std::optional<JobRecord> Proposer::plan_requested_drain() {
   const std::optional<std::set<NodeId>> nodes = merge_drain_requests();
   if (!nodes) return std::nullopt;
   const JobLayout& layout = view_.options.layout;
@@ -84,6 +104,30 @@ std::optional<JobRecord> Proposer::plan_requested_drain() const {
   // The drain may replace other moves.
   record.could_move_ranks &= current.moving_ranks.empty();
   return record;
+}
+
+JobRecord Proposer::plan_refusal(const std::string& reason) const {
+  const Configuration& current = view_.record->configuration;
+  JobRecord record = view_.create_successor(plan_cancelled_copies(current));
+  record.configuration.is_degraded = current.is_degraded;
+  record.configuration.reason = reason;
+  record.has_failed_link = view_.record->has_failed_link;
+  record_cancellation(record, reason);
+  return record;
+}
+
+void Proposer::record_cancellation(JobRecord& record, const std::string& obstacle) const {
+  const std::optional<WithdrawingNodes>& withdrawing = view_.record->withdrawing;
+  keep_cancelled_counts(record);
+  if (withdrawing && withdrawing->is_drain()) {
+    record.configuration.reason += "; the drain is cancelled";
+    record.last_cancelled_drain = {record.configuration.epoch, withdrawing->nodes,
+                                   obstacle.substr(0, kMaxMoveObstacleSize)};
+    return;
+  }
+  record.configuration.reason += "; the move of ranks is cancelled";
+  ++(withdrawing ? record.cancelled_withdrawal_count : record.cancelled_rebalancing_count);
+  record.could_move_ranks = false;
 }
 
 std::string Proposer::record_departure(JobRecord& record,

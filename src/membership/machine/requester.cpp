@@ -52,7 +52,8 @@ ChangeRequest Requester::create_request(const FailureAssessment& assessment) con
                         .can_move_ranks = can_move_ranks_,
                         .result = is_result_valid ? result_ : std::nullopt,
                         .withdrawal = assessment.withdrawal,
-                        .drains = assessment.drains};
+                        .drains = assessment.drains,
+                        .copy_refusal = assessment.copy_refusal};
   if (request.are_copies_complete) request.move_obstacle = move_obstacle_;
   for (const auto& [rank, incarnation] : failed_incarnations_) {
     if (configuration.get_placement(to_shard(rank)).incarnation <= incarnation) {

@@ -86,7 +86,7 @@ void Withdrawal::handle_tick() {
   if (view_.now - query_time_ < kQueryInterval) return;
   query_time_ = view_.now;
   has_memory_ = has_memory_for_withdrawal(view_.options.layout, view_.record->configuration,
-                                          {view_.get_node()}, load_cost_);
+                                          {view_.get_node()}, view_.load_cost);
   reports_.clear();
   for (const NodeId node : sample) {
     view_.send_datagram(node, PauseQuery{to_milliseconds(pattern->window)});

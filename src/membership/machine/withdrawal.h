@@ -11,7 +11,6 @@ class Withdrawal {
  public:
   explicit Withdrawal(const NodeView& view) : view_(view) {}
 
-  void set_load_cost(const LoadCost& cost) { load_cost_ = cost; }
   // Requires that this node is a member.
   void handle_tick();
   void handle_report(NodeId source, const PauseReport& report);
@@ -19,7 +18,6 @@ class Withdrawal {
 
  private:
   const NodeView& view_;
-  LoadCost load_cost_;
   // As of the latest query.
   bool has_memory_ = false;
   std::optional<WithdrawalRequest> request_;

@@ -83,13 +83,15 @@ struct JobRecord {
   // For each of `drained_nodes`, the epoch that its last drain has begun. Only a process that has
   // started since then may join.
   std::map<NodeId, Epoch> drain_epochs;
+  // The memory limit of the node that has formed the job.
+  uint64_t memory_limit_bytes = 0;
 
   bool has_evicted(const Member& member) const;
   bool is_drained_after(NodeId node, Epoch epoch) const;
   TIDEMARK_FIELDS(version, job_id, proposer_incarnation, shape, configuration, evictions,
                   could_move_ranks, withdrawing, has_failed_link, completed_copy_count,
                   cancelled_rebalancing_count, cancelled_withdrawal_count, drained_nodes,
-                  last_cancelled_drain, drain_epochs)
+                  last_cancelled_drain, drain_epochs, memory_limit_bytes)
 };
 
 JobShape get_job_shape(const JobLayout& layout);

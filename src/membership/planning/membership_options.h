@@ -45,6 +45,7 @@ struct MembershipOptions {
   // The job in which an earlier incarnation of this process was a member, or 0. The process has
   // state of that job, and so joins no other.
   uint64_t previous_job_id = 0;
+  uint64_t memory_limit_bytes = 0;
 };
 
 }  // namespace tidemark

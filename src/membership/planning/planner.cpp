@@ -180,6 +180,30 @@ bool has_missing_copies(const JobLayout& layout, const Configuration& configurat
   });
 }
 
+bool can_refuse_copies(const JobLayout& layout, const Configuration& configuration, NodeId node) {
+  const auto has_replica = [&](bool is_in_sync) {
+    return std::ranges::any_of(configuration.shards, [&](const ShardPlacement& shard) {
+      return std::ranges::count(shard.replicas, Replica{node, is_in_sync}) != 0;
+    });
+  };
+  if (!has_replica(/*is_in_sync=*/false)) return false;
+  if (!has_missing_copies(layout, configuration)) return true;
+  return !has_replica(/*is_in_sync=*/true) &&
+         Topology(layout, configuration.members, {node}).get_copy_count() ==
+             Topology(layout, configuration.members).get_copy_count();
+}
+
+Configuration plan_cancelled_copies(const Configuration& current) {
+  Configuration next{.epoch = get_next(current.epoch),
+                     .state = current.state,
+                     .members = current.members,
+                     .shards = current.shards,
+                     .job_id = current.job_id};
+  for (ShardPlacement& shard : next.shards)
+    std::erase_if(shard.replicas, [](const Replica& replica) { return !replica.is_in_sync; });
+  return next;
+}
+
 bool has_shard_in_one_domain(const JobLayout& layout, const Configuration& configuration) {
   const std::vector<uint32_t>& domains = layout.domain_indices;
   if (std::ranges::adjacent_find(domains, std::not_equal_to()) == domains.end()) return false;
@@ -214,13 +238,7 @@ std::vector<ShardLoad> count_loads_after_moves(const JobLayout& layout,
 
 Configuration plan_withdrawal(const JobLayout& layout, const Configuration& current,
                               const std::set<NodeId>& nodes) {
-  Configuration next{.epoch = get_next(current.epoch),
-                     .state = current.state,
-                     .members = current.members,
-                     .shards = current.shards,
-                     .job_id = current.job_id};
-  for (ShardPlacement& shard : next.shards)
-    std::erase_if(shard.replicas, [](const Replica& replica) { return !replica.is_in_sync; });
+  Configuration next = plan_cancelled_copies(current);
   const Topology topology(layout, current.members, nodes);
   const ShardNodes target = plan_target(topology, current.shards, true, nodes);
   add_joining_replicas(next.shards, target);

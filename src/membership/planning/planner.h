@@ -52,6 +52,14 @@ std::optional<Configuration> plan_change(const JobLayout& layout, const Configur
 // Whether some shard has fewer in-sync replicas than the members allow.
 bool has_missing_copies(const JobLayout& layout, const Configuration& configuration);
 
+// Whether the job can do without the joining replicas on `node`, of which there is at least one:
+// no shard lacks a copy, or `node` has no in-sync replica and the other members can hold all
+// copies.
+bool can_refuse_copies(const JobLayout& layout, const Configuration& configuration, NodeId node);
+
+// The successor of `current` that has neither joining replicas nor moving ranks.
+Configuration plan_cancelled_copies(const Configuration& current);
+
 // Whether the job has several failure domains, and the loss of one would lose a replicated shard.
 bool has_shard_in_one_domain(const JobLayout& layout, const Configuration& configuration);
 

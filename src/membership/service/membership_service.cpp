@@ -183,6 +183,9 @@ struct MembershipService::Implementation final : membership::MachineHost {
     store->set_members(version, members);
   }
 
+  bool can_store_continue(const std::vector<NodeId>& remaining_nodes) override {
+    return store->find_drain_obstacle(remaining_nodes).empty();
+  }
   bool is_store_restoring(const std::vector<Member>& members) override {
     return store->is_restoring_redundancy(members);
   }
@@ -258,6 +261,10 @@ void MembershipService::report_failed_start() { implementation_->machine.report_
 
 void MembershipService::report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate) {
   implementation_->machine.report_worker_failure(rank, incarnation, must_relocate);
+}
+
+void MembershipService::refuse_copies(Epoch epoch, std::string reason) {
+  implementation_->machine.refuse_copies(epoch, std::move(reason));
 }
 
 void MembershipService::report_copies_complete(Epoch epoch, bool can_move_ranks,

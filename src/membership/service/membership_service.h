@@ -71,6 +71,9 @@ class MembershipService {
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   // Requests the eviction of this incarnation, at a time when no shard lacks a copy.
   void report_failed_start();
+  // Requests a successor of `epoch` without this node's joining replicas. It requires
+  // can_refuse_copies().
+  void refuse_copies(Epoch epoch, std::string reason);
   // Retries until the epoch has a successor.
   void report_copies_complete(Epoch epoch, bool can_move_ranks, std::string move_obstacle = {});
   // Replaces this node's requests. It asks for each whenever assess_drain() finds it ready.

@@ -25,6 +25,8 @@ constexpr int kTrimCostFactor = 20;
 constexpr uint64_t kMaxBacklogDivisor = 8;
 // The reserve covers page tables up to this fraction of the limit. The node's process keeps half.
 constexpr uint64_t kReservedTableDivisor = 32;
+// The root's forecast does not apply to a node whose limit is lower by this fraction.
+constexpr uint64_t kLowLimitDivisor = 16;
 constexpr unsigned kWarningSampleCount = 20;
 constexpr unsigned kWarningBarrierCount = 16;
 // The forecast waits this long for further regions, unless a barrier comes first.
@@ -73,10 +75,24 @@ void MemoryController::handle_configuration(const Configuration& configuration) 
   state_.shape.node_count = std::min(configuration.members.size(),
                                      options_.addresses.size() - options_.layout.spare_count);
   is_root_ = configuration.get_primary(configuration.get_metadata_shard()) == options_.node;
+  if (copy_state_ == CopyState::required) earlier_hard_bytes_ = ledger_.get_limits().hard_bytes;
+  copy_refusal_.reset();
+  if (can_refuse_copies(options_.layout, configuration, options_.node)) {
+    copy_state_ = CopyState::refusable;
+  } else if (copy_state_ != CopyState::required) {
+    copy_state_ = copy_state_ == CopyState::refusable ? CopyState::required : CopyState::discarding;
+  }
   state_.is_transitional = configuration.is_transitional();
   if (!state_.is_transitional)
     state_.shape.placed_load = forecast_placed_load(options_.layout, configuration, options_.node);
   publish_limits();
+  // The protocol has not dropped the replicas of the previous epoch yet.
+  next_count_time_ = {};
+}
+
+void MemoryController::compare_limit(uint64_t first_limit_bytes) {
+  const uint64_t limit_bytes = budget_.get_limit_bytes();
+  has_low_limit_ = limit_bytes + limit_bytes / kLowLimitDivisor < first_limit_bytes;
 }
 
 // A replay grows faster than the other workers evict. Its account therefore holds at least an
@@ -94,6 +110,8 @@ void MemoryController::reserve_audit_memory() {
 
 std::optional<std::string> MemoryController::update_limits() {
   const HomeMap& map = protocol_.get_home_map();
+  // The refused replicas would count as a part of the heap of the remaining ones.
+  if (copy_state_ == CopyState::discarding) state_.stored_bytes = 0;
   const uint64_t mapped_bytes =
       estimate_mapped_bytes(state_, map.get_charged_page_count() * kPageSize,
                             map.get_total_page_count() * kPageSize, protocol_.is_running());
@@ -111,6 +129,10 @@ std::optional<std::string> MemoryController::update_limits() {
     return std::nullopt;
   }
   next_update_time_ = now + kUpdateInterval;
+  if (copy_state_ == CopyState::discarding && protocol_.is_running()) {
+    copy_state_ = CopyState::required;
+    next_count_time_ = now;
+  }
   protocol_.free_superseded_diffs();
   MemoryDecision decision = publish_limits();
   const bool is_after_barrier =
@@ -127,16 +149,22 @@ void MemoryController::measure_node() {
   const uint64_t cache_bytes = get_cache_bytes();
   ledger_.publish_usage(MemoryLedger::kCacheAccount, {cache_bytes});
   state_.stored_bytes = subtract_saturating(measure_file(memory_descriptor_), cache_bytes);
-  backlog_bytes_ = 0;
-  // The file lags behind the diffs that are applied in the background. Counting the pages visits
-  // every block, so it is done only where a growing heap approaches the limit.
+  // The file lacks unsent pages, and lags behind the diffs that are applied in the background.
+  // Counting the pages visits every block, so it is frequent only where a heap approaches the
+  // limit.
+  const bool is_near_limit = state_.stored_bytes > budget_.get_usable_bytes() / 3;
   if (const HomeMap& map = protocol_.get_home_map();
-      state_.stored_bytes > budget_.get_usable_bytes() / 3 &&
-      map.get_charged_page_count() < map.get_total_page_count()) {
-    backlog_bytes_ = subtract_saturating(protocol_.get_statistics().replica_page_count * kPageSize,
-                                         state_.stored_bytes);
-    state_.stored_bytes += backlog_bytes_;
+      map.get_charged_page_count() == map.get_total_page_count()) {
+    counted_bytes_ = 0;
+  } else if (const Clock::time_point start = Clock::now();
+             is_near_limit || start >= next_count_time_ || copy_state_ != CopyState::required) {
+    next_count_time_ = start + kSampleCostFactor * measure_processor_time([this] {
+                                 counted_bytes_ =
+                                     protocol_.get_statistics().replica_page_count * kPageSize;
+                               });
   }
+  backlog_bytes_ = is_near_limit ? subtract_saturating(counted_bytes_, state_.stored_bytes) : 0;
+  state_.stored_bytes = std::max(state_.stored_bytes, counted_bytes_);
   state_.resident_heap_bytes = measure_anonymous_memory(::getpid());
   state_.usage = ledger_.get_total_usage();
   state_.allocated_heap_bytes =
@@ -145,9 +173,23 @@ void MemoryController::measure_node() {
           : 0;
 }
 
+void MemoryController::refuse_excess_copies(MemoryDecision& decision) {
+  if (copy_state_ == CopyState::required) return;
+  decision.limits.hard_bytes = std::max(decision.limits.hard_bytes, earlier_hard_bytes_);
+  decision.failure_reason.reset();
+  if (copy_state_ != CopyState::refusable || !decision.is_overload_expected) return;
+  copy_state_ = CopyState::refused;
+  copy_refusal_ = fmt::format(
+      "node {} lacks the memory for the replicas of {} shards: its limit is {} MiB "
+      "(--memory-limit, "
+      "or the cgroup or physical memory)",
+      to_index(options_.node), state_.load.shard_count, budget_.get_limit_bytes() >> 20);
+}
+
 MemoryDecision MemoryController::publish_limits() {
   measure_node();
   MemoryDecision decision = decide_memory_limits(budget_, state_);
+  refuse_excess_copies(decision);
   ledger_.set_limits(decision.limits);
   protocol_.set_cache_limit(ledger_.get_allowance(MemoryLedger::kCacheAccount) / kPageSize + 1);
   protocol_.set_resend_capacity(
@@ -187,8 +229,8 @@ void MemoryController::measure_ranks() {
 void MemoryController::warn_if_recovery_is_at_risk() {
   if (state_.is_transitional || state_.shape.mapped_bytes <= warned_bytes_ + warned_bytes_ / 4)
     return;
-  const std::optional<std::string> warning =
-      describe_recovery_risk(budget_, state_, is_root_ || state_.shape.placed_load);
+  const std::optional<std::string> warning = describe_recovery_risk(
+      budget_, state_, is_root_ || has_low_limit_ || state_.shape.placed_load);
   if (!warning) return;
   warned_bytes_ = state_.shape.mapped_bytes;
   spdlog::warn("{}", *warning);
@@ -223,6 +265,8 @@ uint64_t MemoryController::sample_memory() {
   const MemoryUsage usage = ledger_.get_total_usage();
   state_.untracked_child_bytes =
       subtract_saturating(child_bytes + usage.mirrored_bytes + get_cache_bytes(), usage.used_bytes);
+  child_samples_.at(sample_count_++ % child_samples_.size()) = state_.untracked_child_bytes;
+  state_.lasting_child_bytes = std::ranges::min(child_samples_);
   // Other jobs may share the machine, whose whole memory is the default limit.
   state_.available_pool_bytes = usage.used_bytes + measure_available_memory() / 2;
 

@@ -20,6 +20,9 @@ class MemoryController {
   MemoryController(const NodeOptions& options, int memory_descriptor, NodeProtocol& protocol);
 
   void handle_configuration(const Configuration& configuration);
+  // `first_limit_bytes` is the limit of the node that has formed the job. A node with less memory
+  // reports its own forecast.
+  void compare_limit(uint64_t first_limit_bytes);
   // Call before the worker starts, and after it has ended.
   void add_worker(Rank rank);
   void remove_worker(Rank rank) { ledger_.close_account(rank); }
@@ -29,6 +32,12 @@ class MemoryController {
   // Call after each batch of events. Returns the reason to end the job if the replicas or the
   // uncommitted data exceed the budget.
   [[nodiscard]] std::optional<std::string> update_limits();
+
+  // Follows update_limits(). Returns once why the node cannot hold the epoch's joining replicas, if
+  // the job can do without them. The caller must then receive no more of them.
+  [[nodiscard]] std::optional<std::string> take_copy_refusal() {
+    return std::exchange(copy_refusal_, std::nullopt);
+  }
 
   // Whether the workers need more than the pool, which makes one of them fail.
   bool is_pool_exceeded() const {
@@ -57,7 +66,18 @@ class MemoryController {
  private:
   using Clock = std::chrono::steady_clock;
 
+  enum class CopyState : uint8_t {
+    // The node has no joining replicas that it may refuse.
+    required,
+    refusable,
+    refused,
+    // The recovery of a later epoch frees the refused replicas.
+    discarding,
+  };
+
   void measure_node();
+  // Keeps joining replicas that the node may refuse from failing its workers or the job.
+  void refuse_excess_copies(MemoryDecision& decision);
   MemoryDecision publish_limits();
   void measure_ranks();
   void warn_if_recovery_is_at_risk();
@@ -71,6 +91,14 @@ class MemoryController {
   MemoryLedger ledger_;
   MemoryState state_;
   bool is_root_ = false;
+  bool has_low_limit_ = false;
+  CopyState copy_state_ = CopyState::required;
+  // PoolLimits::hard_bytes before the refusable replicas.
+  uint64_t earlier_hard_bytes_ = 0;
+  std::optional<std::string> copy_refusal_;
+  // The latest samples of MemoryState::untracked_child_bytes.
+  std::array<uint64_t, 8> child_samples_{};
+  size_t sample_count_ = 0;
   uint64_t barrier_count_ = 0;
   // The highest uncommitted bytes per rank between two barriers, in ascending order. The lowest of
   // them counts, so that an initialization by one rank does not.
@@ -84,11 +112,14 @@ class MemoryController {
 
   // The part of MemoryState::stored_bytes whose diffs have not reached the file.
   uint64_t backlog_bytes_ = 0;
+  // The replicas' pages at their last count, or 0 without a heap.
+  uint64_t counted_bytes_ = 0;
 
   Clock::time_point forecast_time_;
   Clock::time_point next_update_time_;
   Clock::time_point next_sample_time_;
   Clock::time_point next_trim_time_;
+  Clock::time_point next_count_time_;
 };
 
 }  // namespace tidemark

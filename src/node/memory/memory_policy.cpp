@@ -50,6 +50,28 @@ std::optional<std::string> check_replica_size(const MemoryBudget& budget,
       state.load.shard_count, state.stored_bytes, to_index(state.node), budget.get_limit_bytes());
 }
 
+// The ranks that a node takes over bring their private memory. Audits would count as such.
+std::optional<std::string> describe_private_memory_risk(const MemoryBudget& budget,
+                                                        const MemoryState& state) {
+  const JobShape& shape = state.shape;
+  const uint64_t later_rank_count = shape.get_load_after_failure().rank_count;
+  if (state.load.rank_count == 0 || later_rank_count <= state.load.rank_count ||
+      shape.has_detached_replays) {
+    return std::nullopt;
+  }
+  const uint64_t rank_bytes = subtract_saturating(
+      subtract_saturating(state.lasting_child_bytes,
+                          budget.get_etcd_bytes(shape) + budget.get_process_reserve_bytes()) /
+          state.load.rank_count,
+      shape.get_window_bytes());
+  if (budget.fits_expected_use(shape, rank_bytes)) return std::nullopt;
+  return fmt::format(
+      "each rank of node {} has {} MiB of private memory, so {} ranks may not fit after the "
+      "failure "
+      "of one machine: its limit is {} MiB (--memory-limit, or the cgroup or physical memory)",
+      to_index(state.node), rank_bytes >> 20, later_rank_count, budget.get_limit_bytes() >> 20);
+}
+
 // A worker that waits in a commit does not notice that the pool shrinks.
 std::optional<std::string> check_uncommitted_size(const MemoryBudget& budget,
                                                   const MemoryState& state, uint64_t hard_bytes) {
@@ -97,8 +119,12 @@ MemoryDecision decide_memory_limits(const MemoryBudget& budget, const MemoryStat
   const PoolLimits limits{hard_bytes, std::max(soft_bytes, min_soft_bytes), shape.replica_count - 1,
                           replica_bytes / std::max<uint64_t>(rank_count, 1)};
   std::optional<std::string> reason = check_replica_size(budget, state);
+  const bool is_overload_expected =
+      reason || replica_bytes > budget.get_max_replica_bytes() ||
+      std::max(state.usage.required_bytes, rank_count * shape.measured_rank_bytes) > hard_bytes;
   return {limits, untracked_heap_bytes > min_soft_bytes,
-          reason ? std::move(reason) : check_uncommitted_size(budget, state, hard_bytes)};
+          reason ? std::move(reason) : check_uncommitted_size(budget, state, hard_bytes),
+          is_overload_expected};
 }
 
 bool is_allocated_heap_relevant(const MemoryBudget& budget, const MemoryState& state) {
@@ -118,7 +144,7 @@ uint64_t estimate_mapped_bytes(const MemoryState& state, uint64_t charged_bytes,
 
 std::optional<std::string> describe_recovery_risk(const MemoryBudget& budget,
                                                   const MemoryState& state, bool is_root) {
-  if (budget.fits_expected_use(state.shape)) return std::nullopt;
+  if (budget.fits_expected_use(state.shape)) return describe_private_memory_risk(budget, state);
   std::string description = budget.forecast_recovery(state.shape).description;
   JobShape unmeasured_shape = state.shape;
   unmeasured_shape.measured_rank_bytes = 0;

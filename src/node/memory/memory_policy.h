@@ -19,7 +19,8 @@ struct MemoryState {
   bool is_transitional = false;
   // The sum of the ledger's accounts.
   MemoryUsage usage;
-  // The node's memory file without the cache: replicas, saved twins and their tables.
+  // The node's memory file without the cache: replicas, saved twins and their tables. With a heap,
+  // it is at least the replicas' pages, including the unsent ones that the file lacks.
   uint64_t stored_bytes = 0;
   // The node's anonymous memory, and the part of it that is allocated. The latter is 0 unless
   // is_allocated_heap_relevant().
@@ -27,6 +28,8 @@ struct MemoryState {
   uint64_t allocated_heap_bytes = 0;
   // The memory of the node's descendant processes that no account covers.
   uint64_t untracked_child_bytes = 0;
+  // The lowest of the recent values of that, which lacks short-lived processes.
+  uint64_t lasting_child_bytes = 0;
   // Whether the node audits OpenMP regions: those of its own ranks, and then those that it backs
   // up.
   bool has_region_audits = false;
@@ -40,6 +43,8 @@ struct MemoryDecision {
   bool is_heap_trimmable = false;
   // The reason to end the job, if the replicas or the uncommitted data exceed the budget.
   std::optional<std::string> failure_reason;
+  // Whether that is so, or will be once the replicas are complete and the ranks repeat their use.
+  bool is_overload_expected = false;
 };
 
 MemoryDecision decide_memory_limits(const MemoryBudget& budget, const MemoryState& state);

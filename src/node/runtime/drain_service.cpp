@@ -82,10 +82,8 @@ DrainAssessment DrainService::assess_request(const membership::DrainRequest& req
             fmt::format("the answering node {} is not in the job", to_index(options_.node))};
   }
   if (assessment.state == DrainState::blocked) return assessment;
-  std::vector<NodeId> remaining_nodes;
-  for (const Member& member : configuration.members) {
-    if (!request.nodes.contains(member.node)) remaining_nodes.push_back(member.node);
-  }
+  const std::vector<NodeId> remaining_nodes =
+      membership::list_remaining_nodes(configuration, request.nodes);
   if (std::string reason = store_.find_drain_obstacle(remaining_nodes); !reason.empty())
     return {DrainState::refused, std::move(reason)};
   if (!membership::has_memory_for_withdrawal(options_.layout, configuration, request.nodes,

@@ -177,6 +177,10 @@ void MembershipThread::report_failed_start() {
   asio::post(io_context_, [this] { service_.report_failed_start(); });
 }
 
+void MembershipThread::refuse_copies(Epoch epoch, const std::string& reason) {
+  asio::post(io_context_, [=, this] { service_.refuse_copies(epoch, reason); });
+}
+
 void MembershipThread::report_copies_complete(Epoch epoch, bool can_move_ranks,
                                               const std::string& move_obstacle) {
   spdlog::debug("the copies of epoch {} are complete", to_index(epoch));

@@ -45,6 +45,7 @@ class MembershipThread final : private ProtocolHost {
   std::optional<std::chrono::seconds> get_setup_time() const;
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   void report_failed_start();
+  void refuse_copies(Epoch epoch, const std::string& reason);
   void report_copies_complete(Epoch epoch, bool can_move_ranks, const std::string& move_obstacle);
   void set_drain_requests(const std::vector<membership::DrainRequest>& requests);
   membership::DrainView get_drain_view() const;

@@ -34,6 +34,11 @@ constexpr double kEncodedBytesPerSecond = 1.5e9;
 // ends then gain more from the processor time of DeltaEffort::fastest.
 constexpr double kMinPredictedSaving = 0.2;
 
+Epoch get_epoch(const Envelope& envelope) { return envelope.epoch; }
+Epoch get_epoch(const StencilMessage& message) {
+  return std::visit([](const auto& body) { return body.epoch; }, message);
+}
+
 ProtocolOptions build_protocol_options(const NodeOptions& options) {
   const MemoryBudget budget(options.memory_limit_bytes);
   ProtocolOptions protocol{.memory_limit_bytes = options.memory_limit_bytes,
@@ -72,6 +77,8 @@ void NodeRuntime::connect_service(Service service, Handler handle_message) {
     has_received_event_ = true;
     try {
       auto message = decode_value<Message>(resume_point_.check_id(std::move(bytes)));
+      // The refused copies could exceed the memory limit. The next epoch repeats what it needs.
+      if (message && get_epoch(*message) <= refused_epoch_) return;
       if (message) return handle_message(source.node, std::move(*message));
       end_job(1, fmt::format("node {} sent a message that node {} cannot decode",
                              to_index(source.node), to_index(self_.node)));
@@ -108,18 +115,19 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                   [this](uint64_t barrier_count) { processes_.begin_snapshot(barrier_count); },
                   [this](const std::string& reason) { end_job(kStoppedJobStatus, reason); },
                   [this](uint64_t id) { store_.get_node_state().lineage_id = id; }}),
-      membership_(io_context_, listener, store,
-                  {.transport = build_transport_options(options, self_.incarnation),
-                   .membership = {self_, options.layout, options.failure_timeout,
-                                  options.start_timeout, eviction_count, network_fault,
-                                  /*is_restarted=*/false, options.has_launch_failed,
-                                  /*has_finished_job=*/false,
-                                  /*is_resuming=*/options.can_replace_lost_job,
-                                  /*store_identity=*/0, previous_job_id},
-                   .hung_exit_timeout = options.unavailable_timeout,
-                   .set_lease_deadline = std::bind_front(&JournalOwnership::set_membership_deadline,
-                                                         journal_ownership_)},
-                  build_membership_handlers()),
+      membership_(
+          io_context_, listener, store,
+          {.transport = build_transport_options(options, self_.incarnation),
+           .membership = {self_, options.layout, options.failure_timeout, options.start_timeout,
+                          eviction_count, network_fault,
+                          /*is_restarted=*/false, options.has_launch_failed,
+                          /*has_finished_job=*/false,
+                          /*is_resuming=*/options.can_replace_lost_job,
+                          /*store_identity=*/0, previous_job_id, options.memory_limit_bytes},
+           .hung_exit_timeout = options.unavailable_timeout,
+           .set_lease_deadline =
+               std::bind_front(&JournalOwnership::set_membership_deadline, journal_ownership_)},
+          build_membership_handlers()),
       protocol_(options.node, build_protocol_options(options), *this, snapshots_.get_store(),
                 &snapshots_, &replays_),
       workers_(io_context_, options, store_.get_descriptor(), output, metrics,
@@ -190,6 +198,7 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
   return {[this](Rank rank, WorkerRequest request) { handle_request(rank, std::move(request)); },
           [this](Rank rank) {
             remove_worker(rank);
+            exited_ranks_.insert(rank);
             processes_.get_exporter().handle_exit(rank);
             if (fencing_reason_) return;
             report_path_uses();
@@ -248,6 +257,17 @@ void NodeRuntime::remove_worker(Rank rank) {
   memory_.remove_worker(rank);
   replays_.remove_worker(rank);
   processes_.remove_worker(rank);
+}
+
+// The protocol may read a worker's view until it has recorded the exit.
+void NodeRuntime::detach_exited_workers() {
+  std::erase_if(exited_ranks_, [this](Rank rank) {
+    const bool is_needed =
+        configuration_->get_primary(to_shard(rank)) == self_.node &&
+        protocol_.get_replica(to_shard(rank)).get_record().state == RankState::alive;
+    if (!is_needed) store_.detach_worker(rank);
+    return !is_needed;
+  });
 }
 
 std::optional<NodeResult> NodeRuntime::run_event_loop() {
@@ -391,7 +411,12 @@ void NodeRuntime::finish_batch() {
 
 void NodeRuntime::flush_batch() {
   record_progress();
+  detach_exited_workers();
   if (const std::optional<std::string> reason = memory_.update_limits()) end_job(1, *reason);
+  if (const std::optional<std::string> reason = memory_.take_copy_refusal()) {
+    refused_epoch_ = configuration_->epoch;
+    membership_.refuse_copies(*refused_epoch_, *reason);
+  }
   protocol_.flush_messages();
   stencils_.flush_messages();
   transport_.flush_messages();
@@ -438,6 +463,8 @@ void NodeRuntime::schedule_tick() {
     membership_.report_protection(!protocol_.has_unprotected_rank() &&
                                   !workers_.has_unrestartable_shell_command());
     membership_.report_load_cost(memory_.get_load_cost());
+    if (const auto record = membership_.get_drain_view().record)
+      memory_.compare_limit(record->memory_limit_bytes);
     serve_drains();
     status_.handle_tick(Clock::now(), barrier_count_, membership_.get_outage_reason().has_value());
     schedule_tick();
@@ -572,6 +599,7 @@ void NodeRuntime::start_command(Rank rank, bool is_restart, WorkerStart start) {
 
 void NodeRuntime::kill_worker(Rank rank) {
   workers_.kill_worker(rank);
+  exited_ranks_.erase(rank);
   store_.detach_worker(rank);
   remove_worker(rank);
 }

@@ -94,6 +94,7 @@ class NodeRuntime final : private NodeHost {
   bool undo_move(Rank rank, const std::string& reason);
   // Ends the accounts of a worker whose process has ended.
   void remove_worker(Rank rank);
+  void detach_exited_workers();
 
   // Follows a handler: runs those of the waiting requests and messages, and then flush_batch().
   void finish_batch();
@@ -171,6 +172,10 @@ class NodeRuntime final : private NodeHost {
   std::optional<NodeResult> result_;
   // The ranks whose first start was on this node.
   std::set<Rank> first_ranks_;
+  // The ranks whose workers have exited, and whose views `store_` still has.
+  std::set<Rank> exited_ranks_;
+  // The latest epoch whose joining replicas this node has refused.
+  std::optional<Epoch> refused_epoch_;
   // The latest handler has received a worker's request or a peer's message.
   bool has_received_event_ = false;
   bool is_recovering_ = false;
