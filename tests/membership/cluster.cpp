@@ -162,6 +162,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
                             }));
     EXPECT_TRUE(!configuration_ || configuration_->epoch < configuration->epoch);
     get_history().configuration = configuration_ = configuration;
+    cluster_.verify_fencing();
     if (cluster_.options_.is_restartable && configuration->get_primary(ShardId{0}) == self_.node) {
       schedule_action(10ms, [](Node& node) { node.machine_.report_worker_mode(true); });
     }
@@ -511,7 +512,15 @@ bool Cluster::refuses_copies(const Configuration& configuration, NodeId node) co
 
 void Cluster::verify_fencing() const {
   if (!options_.is_restartable) return;
+  const JobRecord& record = *records_.back().record;
+  // A rank that has withdrawn starts again only after a recovery, which needs every member.
+  const bool has_recovered =
+      std::ranges::all_of(record.configuration.members, [&](const Member& member) {
+        const auto& adopted = histories_[to_index(member.node)].configuration;
+        return adopted && adopted->epoch == record.configuration.epoch;
+      });
   for (const uint32_t index : get_absent_nodes()) {
+    if (record.has_withdrawn(NodeId{index}) && !has_recovered) continue;
     EXPECT_FALSE(has_lease(index)) << "node " << index << ": " << get_configuration().reason;
   }
 }

@@ -52,7 +52,7 @@ struct InstalledRecord {
 // Runs MembershipMachines on a seeded model of the transport, the store and the node. Fails the
 // current test if a node adopts anything but the installed configurations, in order, or if a
 // configuration takes a shard from a replica that was not in-sync, or evicts a node that has a
-// lease.
+// lease, or if all members enter an epoch while a node that has withdrawn from it has one.
 class Cluster {
  public:
   explicit Cluster(ClusterOptions options);

@@ -191,6 +191,28 @@ TEST(Drain, JobThatIsNotRestartableReleasesOnlyNodesWithoutReplicas) {
             cluster.get_records()[0].record->configuration.shards);
 }
 
+TEST(Drain, NodeKeepsItsLeaseWhileTheStoreIsDown) {
+  for (const StoreState state : {StoreState::hung, StoreState::delaying_swaps}) {
+    const auto options = create_options(create_layout(4, 8));
+    Cluster cluster(options);
+    cluster.start_job();
+    Drain drain(cluster, options.layout, 0, {2});
+    ASSERT_TRUE(drain.wait_for_start());
+    cluster.run_for(20ms);
+    cluster.set_store_state(state);
+    EXPECT_FALSE(cluster.run_until([&] { return !cluster.has_lease(2); }, 60s));
+    ASSERT_TRUE(cluster.get_records().back().record->withdrawing);
+    // The late swap finds the node with a lease, and it never learns of the record.
+    cluster.isolate_nodes({2});
+    cluster.disconnect_store(2);
+    cluster.set_store_state(StoreState::available);
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_absent_nodes().empty(); }, 1s));
+    EXPECT_TRUE(cluster.has_lease(2));
+    EXPECT_TRUE(drain.wait_for_state(DrainState::complete));
+    EXPECT_FALSE(cluster.has_lease(2));
+  }
+}
+
 TEST(Drain, NewProcessOnADrainedMachineJoins) {
   const auto options = create_options(create_layout(4, 8));
   Cluster cluster(options);

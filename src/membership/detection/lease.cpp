@@ -132,11 +132,16 @@ void LeaseGrantor::handle_tick(Duration elapsed) {
   now_ += elapsed;
   for (const NodeId node : undated_grants_) expiry_times_[node] = now_ + view_.get_lease_length();
   undated_grants_.clear();
+  remove_fenced_partners();
   grant_pending_requests();
 }
 
 void LeaseGrantor::handle_record() {
   revoked_nodes_.clear();
+  for (const NodeId node : partners_) {
+    if (view_.record->has_withdrawn(node)) withdrawn_partners_.insert(node);
+  }
+  remove_fenced_partners();
   std::erase_if(pending_requests_,
                 [&](const auto& entry) { return view_.get_incarnation(entry.first) == 0; });
   // A new partner may have a lease from a quorum that did not include this node, and after
@@ -167,8 +172,17 @@ void LeaseGrantor::grant_pending_requests() {
 
 bool LeaseGrantor::revoke_leases(const std::vector<NodeId>& nodes) {
   revoked_nodes_.insert(nodes.begin(), nodes.end());
-  return std::ranges::all_of(nodes, [&](NodeId node) {
-    return !is_stopping_ && !undated_grants_.contains(node) && expiry_times_[node] <= now_;
+  return std::ranges::all_of(nodes, std::bind_front(&LeaseGrantor::has_grant_expired, this));
+}
+
+bool LeaseGrantor::has_grant_expired(NodeId node) {
+  return !is_stopping_ && !undated_grants_.contains(node) && expiry_times_[node] <= now_;
+}
+
+// A node that is a member again has ended its earlier incarnation's workers.
+void LeaseGrantor::remove_fenced_partners() {
+  std::erase_if(withdrawn_partners_, [&](NodeId node) {
+    return view_.get_incarnation(node) != 0 || has_grant_expired(node);
   });
 }
 

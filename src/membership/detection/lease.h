@@ -7,6 +7,11 @@
 // node of every quorum. Each of those first stops granting, and waits until its grants have
 // expired.
 //
+// A withdrawal ends in the opposite order, because a revocation before its swap would suspend a
+// healthy node for as long as the store is down. All shards of a withdrawing node are being copied,
+// so its only quorum is all of its partners. Each of those enters no later epoch until its grants
+// have expired, and no rank starts again without a recovery in which one of them takes part.
+//
 // Times are real times since the start of the machine, as of the latest tick.
 #pragma once
 
@@ -76,17 +81,22 @@ class LeaseGrantor {
   // Grants nothing to `nodes` until the next record, which either evicts them or makes their
   // eviction fail. Returns whether all earlier grants to them have expired.
   bool revoke_leases(const std::vector<NodeId>& nodes);
+  // Whether a node that has withdrawn from the view's record may still have a lease from this one.
+  bool has_unfenced_partner() const { return !withdrawn_partners_.empty(); }
   // The first call sends a final grant to each partner whose lease is not revoked. No grant expires
   // from then on.
   void send_final_grants();
 
  private:
   void grant_pending_requests();
+  bool has_grant_expired(NodeId node);
+  void remove_fenced_partners();
 
   const NodeView& view_;
   const Prober& prober_;
   Duration now_{};
   std::set<NodeId> partners_;
+  std::set<NodeId> withdrawn_partners_;
   uint64_t completed_copy_count_ = 0;
   std::map<NodeId, LeaseRequest> pending_requests_;
   std::set<NodeId> revoked_nodes_;

@@ -44,6 +44,8 @@ struct NodeView {
   Duration now{};
   // The newest record of a running job, or null.
   std::shared_ptr<const JobRecord> record;
+  // When this incarnation adopted that record.
+  Duration record_time{};
   // The job's epoch when this incarnation found it.
   Epoch first_epoch{};
   bool is_member = false;

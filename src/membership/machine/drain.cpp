@@ -27,7 +27,9 @@ bool has_been_cancelled(const CancelledDrain& drain, const DrainRequest& request
 }  // namespace
 
 DrainView get_drain_view(const NodeView& view) {
-  return {view.record, view.is_member, view.is_job_restartable(), view.is_drained()};
+  const bool is_fencing = view.record && view.record->has_unfenced_nodes &&
+                          view.now - view.record_time < view.get_lease_length() + 4 * kTickInterval;
+  return {view.record, view.is_member, view.is_job_restartable(), view.is_drained(), is_fencing};
 }
 
 std::vector<NodeId> list_remaining_nodes(const Configuration& configuration,
@@ -59,7 +61,8 @@ DrainAssessment assess_drain(const JobLayout& layout, const DrainView& view,
   const auto is_drained = [&](NodeId node) {
     return record.is_drained_after(node, view.is_drained ? Epoch{} : request.first_epoch);
   };
-  if (std::ranges::all_of(request.nodes, is_drained)) return {DrainState::complete};
+  if (std::ranges::all_of(request.nodes, is_drained))
+    return {view.is_fencing ? DrainState::pending : DrainState::complete};
   if (has_been_cancelled(record.last_cancelled_drain, request))
     return {DrainState::refused, record.last_cancelled_drain.reason};
   if (record.withdrawing && record.withdrawing->is_drain() &&

@@ -15,6 +15,8 @@ struct DrainView {
   bool is_job_restartable = false;
   // See NodeView::is_drained().
   bool is_drained = false;
+  // Whether members may still wait for the leases of nodes that have withdrawn; see lease.h.
+  bool is_fencing = false;
 };
 
 enum class DrainState : uint8_t {

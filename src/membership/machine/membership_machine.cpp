@@ -78,6 +78,7 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
   const bool was_paused = elapsed - observed >= view_.get_suspicion_timeout();
   if (was_paused) prober_.handle_pause();
   if (view_.is_member) {
+    deliver_fenced_configuration();
     update_protection();
     detector_.handle_tick(stalls, observed);
     detector_.update_targets(requester_.has_result());
@@ -350,6 +351,7 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
                                      std::optional<NodeId> source) {
   const Configuration& configuration = record->configuration;
   const std::shared_ptr<const JobRecord> previous = std::exchange(view_.record, record);
+  view_.record_time = view_.now;
   if (!previous) first_record_time_ = view_.now;
   if (view_.now - first_record_time_ < kFirstRecordSettlingTime)
     view_.first_epoch = configuration.epoch;
@@ -397,7 +399,13 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
         previous && previous->configuration.has_member({node, view_.get_incarnation(node)});
     send_record(node, has_previous ? previous->version : 0);
   }
-  view_.host.deliver_configuration({record, &configuration});
+  is_delivery_pending_ = true;
+  deliver_fenced_configuration();
+}
+
+void MembershipMachine::deliver_fenced_configuration() {
+  if (grantor_.has_unfenced_partner() || !std::exchange(is_delivery_pending_, false)) return;
+  view_.host.deliver_configuration({view_.record, &view_.record->configuration});
 }
 
 void MembershipMachine::send_record(NodeId destination, uint64_t version) {

@@ -87,6 +87,8 @@ class MembershipMachine {
   // Returns to the formation, from the admission to a job that no longer exists.
   void discard_lost_record();
   void adopt_record(const std::shared_ptr<const JobRecord>& record, std::optional<NodeId> source);
+  // Delivers the view's configuration once, when the nodes that have withdrawn have no lease.
+  void deliver_fenced_configuration();
   // Sends the delta if it applies to the destination's `version`, and otherwise the whole record.
   void send_record(NodeId destination, uint64_t version);
 
@@ -115,6 +117,7 @@ class MembershipMachine {
   std::optional<Termination> termination_;
   std::vector<DrainRequest> drains_;
   Duration first_record_time_{};
+  bool is_delivery_pending_ = false;
   bool has_failed_start_ = false;
   // The arguments of refuse_copies().
   std::optional<Epoch> refused_epoch_;

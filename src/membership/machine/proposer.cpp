@@ -155,10 +155,7 @@ std::optional<JobRecord> Proposer::plan_record() {
   }
   // Any other successor would discard the finished copies.
   for (const auto& [origin, request] : requests_) {
-    if (!request.value.are_copies_complete || must_wait_for_store() || must_wait_for_eviction())
-      continue;
-    const std::optional<WithdrawingNodes>& withdrawing = view_.record->withdrawing;
-    if (!withdrawing || !request.value.can_move_ranks || try_fence_nodes(withdrawing->nodes))
+    if (request.value.are_copies_complete && !must_wait_for_store() && !must_wait_for_eviction())
       return plan_completion(request.value);
   }
   MembershipChange change{.can_move_ranks = view_.is_job_restartable()};
@@ -206,16 +203,6 @@ void Proposer::request_confirmations(const std::vector<NodeId>& suspects) {
   request_revocation(awaited_nodes_, running_nodes);
 }
 
-// The ranks of a withdrawing node restart on its joining replicas, so any partner may be a grantor.
-bool Proposer::try_fence_nodes(const std::set<NodeId>& nodes) {
-  std::set<NodeId> partners;
-  for (const NodeId node : nodes) partners.merge(find_partners(view_.record->configuration, node));
-  std::vector<NodeId> grantors;
-  std::ranges::set_difference(partners, find_confirmed_nodes(nodes), std::back_inserter(grantors));
-  request_revocation(grantors, nodes);
-  return grantors.empty();
-}
-
 std::set<NodeId> Proposer::find_confirmed_nodes(const std::set<NodeId>& leaseholders) const {
   std::set<NodeId> nodes;
   for (const auto& [node, expired_nodes] : confirmations_) {
@@ -261,6 +248,7 @@ JobRecord Proposer::plan_completion(const ChangeRequest& request) const {
                             is_leaving ? withdrawing->nodes : std::set<NodeId>{}));
   if (view_.record->configuration.has_joining_replicas()) ++record.completed_copy_count;
   record.configuration.reason = "all shard copies are complete";
+  record.has_unfenced_nodes = is_leaving;
   if (is_leaving) record.configuration.reason += "; " + record_departure(record, *withdrawing);
   if (has_shard_in_one_domain(view_.options.layout, record.configuration))
     record.configuration.reason += "; a shard has all copies in one failure domain";

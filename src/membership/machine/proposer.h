@@ -47,8 +47,6 @@ class Proposer {
   JobRecord plan_suspension_record(const std::vector<NodeId>& suspects) const;
   // Sets `awaited_nodes_`, and asks them to confirm the epoch and the end of the suspects' leases.
   void request_confirmations(const std::vector<NodeId>& suspects);
-  // Revokes the leases of the withdrawing `nodes`, and returns whether they have expired.
-  bool try_fence_nodes(const std::set<NodeId>& nodes);
   // The members that have confirmed the epoch, and the expiry of their grants to `leaseholders`.
   std::set<NodeId> find_confirmed_nodes(const std::set<NodeId>& leaseholders) const;
   void request_revocation(const std::vector<NodeId>& grantors,

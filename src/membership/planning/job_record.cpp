@@ -9,6 +9,12 @@ bool JobRecord::has_evicted(const Member& member) const {
   return history != evictions.end() && history->second.last_incarnation == member.incarnation;
 }
 
+bool JobRecord::has_withdrawn(NodeId node) const {
+  const auto history = evictions.find(node);
+  return drained_nodes.contains(node) ||
+         (history != evictions.end() && history->second.quarantine_ms != 0);
+}
+
 bool JobRecord::is_drained_after(NodeId node, Epoch epoch) const {
   const auto entry = drain_epochs.find(node);
   return entry != drain_epochs.end() && entry->second > epoch;

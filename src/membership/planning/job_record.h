@@ -85,13 +85,17 @@ struct JobRecord {
   std::map<NodeId, Epoch> drain_epochs;
   // The memory limit of the node that has formed the job.
   uint64_t memory_limit_bytes = 0;
+  // Whether this record completes a withdrawal, whose nodes may still have leases; see lease.h.
+  bool has_unfenced_nodes = false;
 
   bool has_evicted(const Member& member) const;
+  // Whether the last removal of `node` was a withdrawal or a drain.
+  bool has_withdrawn(NodeId node) const;
   bool is_drained_after(NodeId node, Epoch epoch) const;
   TIDEMARK_FIELDS(version, job_id, proposer_incarnation, shape, configuration, evictions,
                   could_move_ranks, withdrawing, has_failed_link, completed_copy_count,
                   cancelled_rebalancing_count, cancelled_withdrawal_count, drained_nodes,
-                  last_cancelled_drain, drain_epochs, memory_limit_bytes)
+                  last_cancelled_drain, drain_epochs, memory_limit_bytes, has_unfenced_nodes)
 };
 
 JobShape get_job_shape(const JobLayout& layout);

@@ -175,13 +175,16 @@ json DrainService::answer_command(const json& command) {
   if (command.value("job_id", uint64_t{0}) != state_.view.record->job_id)
     throw std::invalid_argument("the job has ended, and another one uses its run directory");
   request.first_epoch = command["first_epoch"];
-  const DrainAssessment assessment = assess_request(request);
+  DrainAssessment assessment = assess_request(request);
   // A command that has reported a blocked drain as a failure must leave no request behind.
   if (assessment.state == DrainState::ready || assessment.state == DrainState::pending) {
     requests_[request] = Clock::now();
   } else {
     requests_.erase(request);
   }
+  // The request stays, because many faults of the store still allow a swap.
+  if (assessment.state == DrainState::ready && state_.store_fault)
+    assessment = {DrainState::blocked, "the membership store has a fault: " + *state_.store_fault};
   reply.update({{"state", get_state_name(assessment.state)}, {"reason", assessment.reason}});
   return reply;
 }

@@ -24,6 +24,7 @@ class DrainService {
     LoadCost load_cost;
     bool has_outage = false;
     DrainReply snapshot_reply;
+    std::optional<std::string> store_fault;
   };
 
   // The arguments outlive this object.

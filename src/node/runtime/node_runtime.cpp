@@ -475,7 +475,8 @@ void NodeRuntime::serve_drains() {
   DrainSnapshot& snapshot = snapshots_.get_drain_snapshot();
   const auto requests =
       drains_.handle_tick({membership_.get_drain_view(), memory_.get_load_cost(),
-                           membership_.get_outage_reason().has_value(), snapshot.get_last_reply()});
+                           membership_.get_outage_reason().has_value(), snapshot.get_last_reply(),
+                           membership_.get_store_fault()});
   drains_.query_snapshot(snapshot);
   if (requests) membership_.set_drain_requests(*requests);
   // Scripts and the launcher know this status as that of a machine that shuts down.
