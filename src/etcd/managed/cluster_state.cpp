@@ -219,6 +219,11 @@ void ClusterState::mark_log_complete(const NodeStatus& earlier_status) {
   }
 }
 
+void ClusterState::clear_complete_log() {
+  const std::scoped_lock lock(mutex_);
+  status_.has_complete_log = false;
+}
+
 void ClusterState::merge_announced_learner(uint64_t member_id) {
   const std::scoped_lock lock(mutex_);
   if (!status_.view.has_learner(member_id) || status_.announced_learner_id == member_id) return;

@@ -160,6 +160,7 @@ class ClusterState {
   std::vector<NodeId> find_complete_logs() const;
   // Has no effect if a promotion has been announced since `earlier_status`.
   void mark_log_complete(const NodeStatus& earlier_status);
+  void clear_complete_log();
   // If `member_id` is the learner of the view, records it and clears `has_complete_log`, because
   // the promotion allows a quorum without this node.
   void merge_announced_learner(uint64_t member_id);

@@ -31,6 +31,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kViewTimeout{2000};
 constexpr milliseconds kUrgentInterval{25};
 constexpr milliseconds kIdleInterval{100};
+constexpr milliseconds kHandoverPollInterval{250};
 // Limits the rate at which a member that cannot run is started again.
 constexpr milliseconds kRestartDelay{500};
 constexpr milliseconds kResourceTimeout{2000};
@@ -142,8 +143,7 @@ class ManagedStore final : public MembershipStore {
     state_.set_drained_nodes(nodes);
   }
   bool has_replica_on_drained_node() override {
-    // Another node of the host restarts the member of a voter pair.
-    if (layout_.has_voter_pair()) return false;
+    if (layout_.has_voter_pair()) return !is_pair_on_staying_nodes();
     const std::vector<NodeId> nodes = state_.get_status().view.get_nodes();
     if (std::ranges::none_of(nodes, [&](NodeId node) { return state_.is_drained(node); }))
       return false;
@@ -212,6 +212,23 @@ class ManagedStore final : public MembershipStore {
       discovery_.accelerate_gossip();
       throw;
     }
+  }
+
+  // Whether both members of a voter pair have complete logs, and run on nodes that are not drained.
+  bool is_pair_on_staying_nodes() {
+    const std::vector<NodeId> members = state_.get_job_members().value_or(std::vector<NodeId>{});
+    std::vector<NodeId> nodes = state_.find_complete_logs();
+    // The last status of a node that has failed is out of date.
+    std::erase_if(nodes, [&](NodeId node) {
+      return state_.is_drained(node) ||
+             (node != layout_.get_self() && !contains_element(members, node) &&
+              !state_.get_probe(node).value_or(Probe{}).identity);
+    });
+    const bool runs_drained_member =
+        state_.is_drained(layout_.get_self()) && state_.get_status().has_member;
+    if (!runs_drained_member && count_hosts(layout_, nodes) == kPairVoterCount) return true;
+    discovery_.poll_nodes(layout_.get_nodes(), kHandoverPollInterval);
+    return false;
   }
 
   // An initial node whose discovery port is blocked does not get into `etcd_nodes`.
@@ -353,6 +370,10 @@ class ManagedStore final : public MembershipStore {
   // Runs `member` exactly while the cluster lists its identity. Returns false if it failed.
   bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair,
                      QuorumRestorer& restorer) {
+    if (member && pair.try_begin_handover()) {
+      member.reset();
+      state_.renew_identity();
+    }
     // The list of a voter pair never changes.
     const bool is_permanent = member && layout_.has_voter_pair();
     const std::optional<MemberOptions> options =

@@ -4,6 +4,7 @@
 
 #include "etcd/client/etcd_api.h"
 #include "etcd/managed/member_process.h"
+#include "etcd/managed/redundancy.h"
 #include "etcd/managed/voter_placement.h"
 
 namespace tidemark::etcd {
@@ -119,24 +120,34 @@ bool MemberReplacement::advance_replacement() {
     advance_learner(*view, *learner, !contains_element(live_members, *learner));
     return true;
   }
-  const bool has_drained_voter =
-      std::ranges::any_of(view->get_nodes(), [&](NodeId node) { return state_.is_drained(node); });
-  if (voter_count < layout_.get_target_voter_count() + size_t{has_drained_voter}) {
-    if (const std::optional<MemberIdentity> candidate = find_candidate(view->members)) {
+  std::vector<ClusterMember> staying_voters = view->members;
+  std::erase_if(staying_voters,
+                [&](const ClusterMember& voter) { return state_.is_drained(voter.identity.node); });
+  const bool has_drained_voter = staying_voters.size() < voter_count;
+  std::vector<NodeId> usable_nodes = state_.get_job_members().value_or(layout_.get_nodes());
+  for (const ClusterMember& voter : staying_voters) usable_nodes.push_back(voter.identity.node);
+  const size_t target_count = select_voter_count(layout_, usable_nodes);
+  if (voter_count < target_count + size_t{has_drained_voter} || staying_voters.empty()) {
+    std::optional<MemberIdentity> candidate = find_candidate(view->members);
+    // A host gets a second member only if the drained one cannot be removed first.
+    if (!candidate && has_drained_voter &&
+        (voter_count <= kPairVoterCount || staying_voters.empty()))
+      candidate = find_candidate(staying_voters);
+    if (candidate) {
       add_learner(client_, layout_.get_peer_url(*candidate));
       return true;
     }
   }
-  if (!has_drained_voter) return spread_voters(*view);
+  if (!has_drained_voter) return spread_voters(*view, target_count);
   remove_leaving_voter(*view, std::bind_front(&ClusterState::is_drained, &state_));
   return true;
 }
 
-bool MemberReplacement::spread_voters(const ClusterView& view) {
+bool MemberReplacement::spread_voters(const ClusterView& view, size_t target_count) {
   const std::vector<uint32_t>& domains = layout_.get_domain_indices();
   const std::vector<NodeId> voters = view.get_nodes();
-  if (domains.empty() || voters.size() < layout_.get_target_voter_count()) return false;
-  if (voters.size() > layout_.get_target_voter_count()) {
+  if (domains.empty() || voters.size() < target_count) return false;
+  if (voters.size() > target_count) {
     const NodeId surplus_voter = select_surplus_voter(domains, voters, layout_.get_self());
     remove_leaving_voter(view, [&](NodeId node) { return node == surplus_voter; });
     return true;
@@ -159,8 +170,13 @@ void MemberReplacement::remove_leaving_voter(const ClusterView& view,
     const bool is_running = status != statuses.end() && !status->second.is_member_hung &&
                             status->second.identity == member.identity;
     if (is_leaving(member.identity.node)) {
-      // The removal of a silent one helps every quorum.
-      leaving_voters.insert(is_running ? leaving_voters.end() : leaving_voters.begin(), member);
+      // The removal of a silent one helps every quorum, and no host may keep two members.
+      const std::string& host = layout_.get_host(member.identity.node);
+      const bool is_urgent =
+          !is_running || std::ranges::count(view.get_nodes(), host, [&](NodeId node) {
+                           return layout_.get_host(node);
+                         }) > 1;
+      leaving_voters.insert(is_urgent ? leaving_voters.begin() : leaving_voters.end(), member);
     } else if (is_running) {
       other_voters.push_back(member);
     } else {

@@ -48,7 +48,7 @@ class MemberReplacement {
   void remove_leaving_voter(const ClusterView& view, const std::function<bool(NodeId)>& is_leaving);
   // Takes one step towards a view in which no failure domain has most voters. Returns false if
   // there is none.
-  bool spread_voters(const ClusterView& view);
+  bool spread_voters(const ClusterView& view, size_t target_count);
   void remove_member(const ClusterMember& member);
 
   const ClusterLayout& layout_;

@@ -28,6 +28,15 @@ size_t count_hosts(const ClusterLayout& layout, const std::vector<NodeId>& nodes
   return hosts.size();
 }
 
+size_t select_voter_count(const ClusterLayout& layout, const std::vector<NodeId>& nodes) {
+  const size_t max_count = layout.get_target_voter_count();
+  if (layout.get_domain_indices().empty() || count_hosts(layout, nodes) >= max_count)
+    return max_count;
+  std::set<uint32_t> domains;
+  for (const NodeId node : nodes) domains.insert(layout.get_domain_indices()[to_index(node)]);
+  return domains.size() == kMinRedundantVoterCount ? kMinRedundantVoterCount : max_count;
+}
+
 bool can_restore_redundancy(const ClusterLayout& layout, const ClusterView& view,
                             const std::set<NodeId>& live_nodes,
                             const std::vector<NodeId>& job_members) {
@@ -53,7 +62,9 @@ bool can_spread_voters(const ClusterLayout& layout, const ClusterView& view,
 
   std::map<uint32_t, std::vector<NodeId>> domain_members;
   for (const NodeId node : job_members) domain_members[domains[to_index(node)]].push_back(node);
-  const size_t target_count = layout.get_target_voter_count();
+  std::vector<NodeId> usable_nodes = voters.nodes;
+  usable_nodes.insert(usable_nodes.end(), job_members.begin(), job_members.end());
+  const size_t target_count = select_voter_count(layout, usable_nodes);
   size_t possible_count = 0;
   for (const auto& [domain, nodes] : domain_members)
     possible_count += std::min(count_hosts(layout, nodes), (target_count - 1) / 2);

@@ -9,6 +9,10 @@ namespace tidemark::etcd {
 
 size_t count_hosts(const ClusterLayout& layout, const std::vector<NodeId>& nodes);
 
+// The number of voters that `nodes`, the job's members and the running voters, should have. On four
+// hosts in three failure domains, only three voters survive the loss of any domain.
+size_t select_voter_count(const ClusterLayout& layout, const std::vector<NodeId>& nodes);
+
 // Whether `view` loses its quorum with one more failure, and MemberReplacement can change that, by
 // a removal or by a new member on one of `job_members`. `live_nodes` are the nodes whose member in
 // `view` is running.

@@ -7,6 +7,9 @@
 namespace tidemark::etcd {
 namespace {
 
+// A drained node restarts its host's member only if no other node has done so in this time.
+constexpr std::chrono::seconds kHandoverTimeout{5};
+
 // etcd connects to a loopback address without the proxy, which therefore cannot exclude removed
 // members. Throws std::system_error if one still listens on such an address.
 void check_removed_loopback_members(const ClusterLayout& layout, const ClusterView& view) {
@@ -102,8 +105,13 @@ std::optional<MemberOptions> VoterPair::plan_restart_on_two_hosts(MemberOptions 
   try {
     check_member_ports(layout_);
   } catch (const std::exception&) {
+    vacancy_time_.reset();
     return std::nullopt;
   }
+  const auto now = std::chrono::steady_clock::now();
+  if (!vacancy_time_) vacancy_time_ = now;
+  if (state_.is_drained(own_status.identity.node) && now - *vacancy_time_ < kHandoverTimeout)
+    return std::nullopt;
 
   const std::vector<NodeId> nodes = list_nodes_of_other_hosts(layout_.get_nodes());
   for (const auto& [node, status] : discovery_.exchange_statuses(nodes)) {
@@ -131,16 +139,36 @@ std::vector<NodeId> VoterPair::list_nodes_of_other_hosts(std::vector<NodeId> nod
   return nodes;
 }
 
-bool VoterPair::can_restart_hung_member() {
-  const NodeStatus own_status = state_.get_status();
-  const std::vector<MemberIdentity> voters = own_status.view.get_voters();
-  if (!own_status.is_member_hung || voters.size() != kPairVoterCount) return false;
-  const StatusMap statuses = discovery_.exchange_statuses(list_nodes_of_other_hosts(
-      layout_.has_voter_pair() ? layout_.get_nodes() : own_status.view.get_nodes()));
+bool VoterPair::has_survivor(const ClusterView& view) {
+  const std::vector<MemberIdentity> voters = view.get_voters();
+  if (voters.size() != kPairVoterCount) return false;
+  const StatusMap statuses = discovery_.exchange_statuses(
+      list_nodes_of_other_hosts(layout_.has_voter_pair() ? layout_.get_nodes() : view.get_nodes()));
   return std::ranges::any_of(statuses, [&](const auto& entry) {
     const NodeStatus& status = entry.second;
     return status.has_complete_log && !status.is_member_hung && status.view.get_voters() == voters;
   });
+}
+
+bool VoterPair::can_restart_hung_member() {
+  const NodeStatus own_status = state_.get_status();
+  return own_status.is_member_hung && has_survivor(own_status.view);
+}
+
+bool VoterPair::try_begin_handover() {
+  const NodeStatus own_status = state_.get_status();
+  if (!layout_.has_voter_pair() || !state_.is_drained(own_status.identity.node)) return false;
+  std::vector<NodeId> siblings = layout_.get_nodes();
+  std::erase_if(siblings, [&](NodeId node) {
+    return state_.is_drained(node) ||
+           layout_.get_host(node) != layout_.get_host(layout_.get_self());
+  });
+  if (discovery_.exchange_statuses(siblings).empty()) return false;
+  state_.clear_complete_log();
+  vacancy_time_.reset();
+  if (has_survivor(own_status.view)) return true;
+  if (own_status.has_complete_log) state_.mark_log_complete(own_status);
+  return false;
 }
 
 bool VoterPair::is_in_every_quorum(const NodeStatus& status) {

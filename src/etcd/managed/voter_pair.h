@@ -40,6 +40,10 @@ class VoterPair {
   // Returns whether plan_restart() could restore this node's member if it ended now. Two nodes
   // never both get true, because each has set `is_member_hung` before it asks the other. Blocks.
   bool can_restart_hung_member();
+  // Returns whether this node is drained, and must end its member now so that another node of its
+  // host restarts it. The nodes of two hosts never both get true, because each has cleared
+  // `has_complete_log` before it asks the other. Blocks.
+  bool try_begin_handover();
 
  private:
   // Returns whether every quorum contains this node's member until a promotion is announced.
@@ -48,6 +52,8 @@ class VoterPair {
   // Returns whether the survivor, whose node has reported `status`, and its announced learner both
   // know of no promotion. Blocks. Throws StoreUnavailable.
   bool is_promotion_unknown(const NodeStatus& status) const;
+  // Returns whether a node of the other host runs a member with a complete log. Blocks.
+  bool has_survivor(const ClusterView& view);
   std::vector<NodeId> list_nodes_of_other_hosts(std::vector<NodeId> nodes) const;
   std::optional<MemberOptions> plan_restart_on_two_hosts(MemberOptions options);
   std::optional<MemberOptions> plan_restart_in_reduced_cluster(MemberOptions options);
@@ -58,6 +64,8 @@ class VoterPair {
   Discovery& discovery_;
   EtcdClient client_;
   unsigned restart_count_ = 0;
+  // Since when this node has found the ports of its host's member free.
+  std::optional<std::chrono::steady_clock::time_point> vacancy_time_;
 };
 
 }  // namespace tidemark::etcd
