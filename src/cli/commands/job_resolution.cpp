@@ -58,6 +58,7 @@ void apply_slurm_step(CommandLine& command_line, RawOptions& raw) {
     raw.hosts = step->hosts;
     if (has_several_hosts(step->hosts.addresses))
       command_line.launch.job.own_domain_name = step->domain_name;
+    command_line.launch.job.slurm_step_id = step->job_id;
   }
   if (!std::exchange(raw.has_node_index, true)) raw.node_index = step->node_index;
   if (raw.port == 0) raw.port = step->first_port;

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <fstream>
 
+#include "cli/job/files.h"
 #include "diagnosis/json_messages.h"
 
 namespace tidemark {
@@ -19,7 +21,8 @@ constexpr auto kAcknowledgementTimeout = 2s;
 // The event loop sends the acknowledgement meanwhile.
 constexpr auto kFlushTime = 100ms;
 
-// Each node sends its name to the collector, and acknowledges the list of all with null.
+// Each node sends its name to the collector, which confirms it with true, and acknowledges the list
+// of all with null.
 class DomainExchange {
  public:
   DomainExchange(const FileDescriptor& listener, const TransportOptions& options)
@@ -28,6 +31,9 @@ class DomainExchange {
       const json message = decode_json_message(bytes);
       if (message.is_string()) {
         own_names_[source.node] = message;
+        send_message(source.node, true);
+      } else if (message.is_boolean()) {
+        is_name_received_ = true;
       } else if (message.is_array()) {
         all_names_ = message.get<std::vector<std::string>>();
       } else {
@@ -51,7 +57,10 @@ class DomainExchange {
 
   std::vector<std::string> request_names(const std::string& own_name, Clock::duration timeout) {
     send_message(kCollector, own_name);
-    run_until(timeout, [this] { return all_names_.has_value(); });
+    run_until(2 * timeout, [this] { return is_name_received_; });
+    // A collector that has counted this node may still be waiting for another.
+    if (is_name_received_)
+      run_until(timeout + kAcknowledgementTimeout, [this] { return all_names_.has_value(); });
     send_message(kCollector, nullptr);
     io_context_.run_for(kFlushTime);
     return all_names_.value_or(std::vector<std::string>());
@@ -74,12 +83,11 @@ class DomainExchange {
   std::map<NodeId, std::string> own_names_;
   std::optional<std::vector<std::string>> all_names_;
   size_t acknowledgement_count_ = 0;
+  bool is_name_received_ = false;
 };
 
-}  // namespace
-
-std::vector<std::string> exchange_domain_names(const JobDescription& job, NodeId node,
-                                               const FileDescriptor& listener) {
+std::vector<std::string> run_exchange(const JobDescription& job, NodeId node,
+                                      const FileDescriptor& listener) {
   std::signal(SIGPIPE, SIG_IGN);
   JobDescription exchange_job = job;
   exchange_job.job_id += "-domains";
@@ -96,7 +104,7 @@ std::vector<std::string> exchange_domain_names(const JobDescription& job, NodeId
                                        .is_encrypted = job.is_encrypted,
                                        .network_address = find_node_network_address(job, node)});
     names = node == kCollector ? exchange.collect_names(job.own_domain_name, timeout)
-                               : exchange.request_names(job.own_domain_name, 2 * timeout);
+                               : exchange.request_names(job.own_domain_name, timeout);
   }
   spdlog::set_level(level);
   if (names.empty() && node == kCollector) {
@@ -105,6 +113,36 @@ std::vector<std::string> exchange_domain_names(const JobDescription& job, NodeId
         "quarter of --start-timeout");
   }
   if (std::ranges::adjacent_find(names, std::not_equal_to()) == names.end()) return {};
+  return names;
+}
+
+// The file has one value for each Slurm step, because a later allocation may have other switches.
+json get_exchange_id(const JobDescription& job) {
+  return {get_job_fingerprint(job), job.slurm_step_id, job.own_domain_name};
+}
+
+std::filesystem::path get_names_path(const JobDescription& job, NodeId node) {
+  if (!job.run_directory.empty()) return get_node_file_path(job.run_directory, node, "domains");
+  return get_node_file_path(get_state_directory(), node,
+                            job.addresses.at(to_index(node)).host + ".domains");
+}
+
+}  // namespace
+
+std::vector<std::string> exchange_domain_names(const JobDescription& job, NodeId node,
+                                               const FileDescriptor& listener) {
+  const std::filesystem::path path = get_names_path(job, node);
+  const json saved = json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
+  if (saved.is_object() && saved.value("id", json()) == get_exchange_id(job))
+    return saved.at("names");
+  std::vector<std::string> names = run_exchange(job, node, listener);
+  try {
+    std::filesystem::create_directories(path.parent_path());
+    publish_file(path, json{{"id", get_exchange_id(job)}, {"names", names}}.dump());
+  } catch (const std::system_error& error) {
+    spdlog::warn("node {} could not join the job again after a restart: {}", to_index(node),
+                 error.what());
+  }
   return names;
 }
 

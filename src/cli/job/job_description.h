@@ -16,6 +16,8 @@ struct JobDescription {
   std::vector<std::string> domain_names;
   // Under srun, the domain of this node alone. It is not encoded; see exchange_domain_names().
   std::string own_domain_name;
+  // See SlurmStep::job_id. It is set with `own_domain_name`.
+  std::string slurm_step_id;
   uint32_t worker_count = 0;
   // See JobLayout::rank_counts.
   std::vector<uint32_t> rank_counts;
