@@ -147,8 +147,10 @@ TEST_F(ServiceTest, JobFormsRestartsARankAndEnds) {
 TEST_F(ServiceTest, JobFormsInAStoreWithTheRecordOfAnEarlierRelease) {
   membership::JobRecord record{.version = 1, .job_id = 7};
   record.configuration.state = JobState::ended;
+  // That release's record ends before this field.
+  record.drain_epochs[NodeId{0x44434241}] = {};
   std::string value = encode_string(record);
-  value.resize(value.size() - encode_string(record.drain_epochs).size());
+  value.resize(value.rfind("ABCD") - encode_string(membership::JobRecord{}.drain_epochs).size());
   shared_store_ = std::make_shared<HangingStore>();
   ASSERT_TRUE(shared_store_->compare_and_swap(0, value));
   start_job();

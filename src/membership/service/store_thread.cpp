@@ -29,6 +29,16 @@ std::shared_ptr<std::mutex> get_call_mutex(const MembershipStore* store) {
   return mutex;
 }
 
+// The store may have the record of an earlier release's job, which lacks the last fields. Their
+// default values are encoded as zeros.
+std::optional<JobRecord> decode_record(std::string value) {
+  constexpr size_t kMaxMissingSize = 32;
+  for (size_t count = 0; count <= kMaxMissingSize; ++count, value.push_back('\0')) {
+    if (std::optional<JobRecord> record = decode_string<JobRecord>(value)) return record;
+  }
+  return std::nullopt;
+}
+
 // Swaps in `proposal`, or reads if it is null.
 StoreResult call_store(MembershipStore& store, const std::shared_ptr<const JobRecord>& proposal) {
   try {
@@ -39,10 +49,7 @@ StoreResult call_store(MembershipStore& store, const std::shared_ptr<const JobRe
     }
     const std::optional<StoredValue> stored = store.read_value();
     if (!stored) return {};
-    std::optional<JobRecord> record = decode_string<JobRecord>(stored->value);
-    // The store may have the record of an earlier release's job, which ends before `drain_epochs`.
-    if (!record)
-      record = decode_string<JobRecord>(stored->value + encode_string(JobRecord{}.drain_epochs));
+    std::optional<JobRecord> record = decode_record(stored->value);
     if (!record || record->version != stored->version) {
       return {.error = "its value is not a job record of this version of Tidemark"};
     }
