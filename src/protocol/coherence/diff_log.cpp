@@ -7,6 +7,9 @@ namespace {
 
 // Charged for each record beside its size, so that a page has few entries.
 constexpr size_t kRecordOverheadSize = 128;
+// An entry's part of a vector that doubles, and the allocation of its bytes. With locks, that is
+// several times the size of a diff.
+constexpr size_t kEntryOverheadSize = 2 * sizeof(DiffLog::Entry) + 64;
 
 }  // namespace
 
@@ -31,7 +34,8 @@ PageMask DiffLog::add_entry(Entry entry, bool may_share_bytes) {
       entry.diff.bytes = Bytes::copy_from(entry.diff.bytes.get_view());
     }
   }
-  size_bytes_ += entry.diff.bytes.size();
+  // The entry itself stays until the next barrier, even if its pages are dropped.
+  size_bytes_ += entry.diff.bytes.size() + kEntryOverheadSize;
   link_entry(log, std::move(entry));
   return pages & log.dropped_pages;
 }
