@@ -48,6 +48,22 @@ ManagedEtcdOptions get_etcd_options(const JobDescription& job, NodeId node) {
           .domain_indices = get_domain_indices(job.domain_names)};
 }
 
+// Opens a LocalStore in a directory of /dev/shm that has the name of `scratch_directory`.
+std::shared_ptr<MembershipStore> open_store_in_memory(
+    const std::filesystem::path& scratch_directory, const LocalStore::Capacity& capacity) {
+  struct Owner {
+    Owner(const std::string& name, const LocalStore::Capacity& capacity)
+        : directory("/dev/shm/" + name.substr(0, name.rfind('+') + 1),
+                    name.substr(name.rfind('+') + 1)),
+          store(directory.get_path() / "membership", capacity) {}
+
+    LockedDirectory directory;
+    LocalStore store;
+  };
+  const auto owner = std::make_shared<Owner>(scratch_directory.filename(), capacity);
+  return {owner, &owner->store};
+}
+
 std::shared_ptr<MembershipStore> open_default_store(
     const JobDescription& job, NodeId node, const std::filesystem::path& scratch_directory) {
   if (!has_several_hosts(job.addresses)) {
@@ -61,7 +77,7 @@ std::shared_ptr<MembershipStore> open_default_store(
       // A file system without a page cache refuses MAP_SHARED with one of these, for every node.
       if (error.code() != std::errc::no_such_device && error.code() != std::errc::invalid_argument)
         throw;
-      return std::make_shared<DirectoryStore>(scratch_directory / "membership-directory");
+      return open_store_in_memory(scratch_directory, capacity);
     }
   }
   for (const NodeAddress& address : job.addresses) {
