@@ -625,6 +625,12 @@ void NodeRuntime::report_unprotected_rank(Rank rank, const std::string& reason) 
   if (protocol_.get_replica(to_shard(rank)).get_record().mode == RankMode::plain)
     membership_.report_protection(false);
   replays_.handle_lost_protection(rank, reason);
+#ifndef __SANITIZE_ADDRESS__
+  // A sanitizer build of Tidemark protects no rank.
+  if (options_.command.front() == get_trial_program())
+    end_job(1,
+            "the job would not survive a failure after all, because its ranks are not protected");
+#endif
 }
 
 void NodeRuntime::report_diff_fallback(Rank rank, const std::string& reason) {

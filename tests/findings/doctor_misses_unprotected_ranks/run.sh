@@ -16,6 +16,7 @@ doctor_status=$?
 cat doctor.log
 if grep -qi 'protected\|checkpoint' doctor.log; then
   [ "$mode" != control ] || finish_test 2 "NOT REACHED: no rank is protected on the local disk"
+  ((doctor_status == 1)) || finish_test 1 "BUG: doctor reports the cause, but exits with $doctor_status"
   finish_test 0 "PASS: doctor reports the cause, with status $doctor_status"
 fi
 ((doctor_status == 0)) && grep -q 'survives the loss of any one host' doctor.log ||
