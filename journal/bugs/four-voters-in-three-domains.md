@@ -1,10 +1,11 @@
-# Four etcd voters do not survive the loss of a domain
+# Four hosts in three domains did not survive the loss of one
 
-Finding: `four_voters_do_not_survive_domain_loss`, by the tester of membership and the operator's tools (a model). It is
-open.
+Finding: `four_voters_do_not_survive_domain_loss`. Found by the tester of membership, a model.
 
-- **Symptom.** A job shrinks to 1 + 1 + 2 hosts, and `status` says healthy. The loss of the domain with two hosts takes
-  etcd's quorum, and the job ends with 1.
-- **Cause, from reading.** `ClusterLayout::get_target_voter_count` stays 5, and `MemberReplacement::spread_voters` does
-  nothing below that count. So the voters never shrink to one per domain.
-- **Fix.** None was tried. The finding's `FINDING.md` has a proposal.
+**Cause.** The target stayed five voters, so four remained, two of them in one domain.
+
+**Fix.** `select_voter_count` gives three for fewer than five usable hosts in three domains, and commits wait for that.
+
+**Not changed.** With 3 + 1 + 1 hosts, three voters would survive any domain, but five survive any two hosts, which `--replicas 3` needs. The manual lists that layout.
+
+**Tests.** The finding, and `DomainStoreTest.FourHostsInThreeRacksKeepThreeVoters`.

@@ -15,3 +15,5 @@ whose `TMPDIR` is emptied or full (from reading).
 **Test.** The scripts.
 
 The open finding `emptied_tmpdir_without_shared_mappings` shows a remaining case. The auditor of the known issues, a model, wrote it.
+
+**The remaining case.** Where `TMPDIR` refuses shared mappings, the store's file is now in `/dev/shm`, and that finding passes. Such a job needs a writable `/dev/shm` that its nodes share.

@@ -1,9 +1,10 @@
-# Under Slurm's topology, a restarted node cannot rejoin
+# Under srun with a topology, a restarted node could not rejoin
 
-Finding: `slurm_restarted_node_lacks_domains`, by the tester of membership and the operator's tools (a model). It is
-open.
+Finding: `slurm_restarted_node_lacks_domains`. Found by the tester of membership, a model.
 
-- **Symptom.** A task of `srun` starts its node again. That waits 30 s, is refused by all peers, and exits with 1.
-- **Cause, from reading.** `exchange_domain_names` runs only while node 0 starts. A later process continues without the
-  domains, which are part of the job's key.
-- **Fix.** None was tried. The finding's `FINDING.md` has a proposal.
+**Cause.** The domains are part of the job's key, and are exchanged only at the start.
+
+**Fix.** Each node saves the result with the IDs of the job and of the Slurm step. Node 0 also confirms each name, after which its sender waits for the list, so
+a late node 0 no longer splits the keys (by reading; no test).
+
+**Limit.** Without a run directory there is one file for each host and node index, which a second job with both overwrites.

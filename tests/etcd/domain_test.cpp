@@ -85,6 +85,17 @@ TEST_F(DomainStoreTest, RackMayFailOnceLostVoterCountsAsReplaced) {
   increment_version(2);
 }
 
+TEST_F(DomainStoreTest, FourHostsInThreeRacksKeepThreeVoters) {
+  options_.domain_indices = {0, 0, 1, 1, 2};
+  start_cluster(5, 5);
+  signal_node(0, SIGKILL);
+  announce_members();
+  wait_for_redundancy(4);
+  EXPECT_THAT(count_rack_voters(3), ElementsAre(1, 1, 1));
+  for (const unsigned node : {2, 3}) signal_node(node, SIGKILL);
+  increment_version(4);
+}
+
 // 320 MiB of history, in a store with a quota of 256 MiB.
 TEST_F(ManagedStoreTest, HistoryOfLargeRecordsIsCompacted) {
   start_cluster(1, 1);

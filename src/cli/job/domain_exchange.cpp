@@ -131,6 +131,7 @@ std::filesystem::path get_names_path(const JobDescription& job, NodeId node) {
 
 std::vector<std::string> exchange_domain_names(const JobDescription& job, NodeId node,
                                                const FileDescriptor& listener) {
+  if (job.slurm_step_id.empty()) return run_exchange(job, node, listener);
   const std::filesystem::path path = get_names_path(job, node);
   const json saved = json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
   if (saved.is_object() && saved.value("id", json()) == get_exchange_id(job))

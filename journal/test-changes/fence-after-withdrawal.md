@@ -1,0 +1,10 @@
+# The membership model checks a withdrawn node's lease at the recovery
+
+`Cluster::verify_fencing` required that no absent node has a lease when a record is installed. For a node that has withdrawn, that rule
+caused [a hang](../bugs/store-outage-during-drain.md). The model now requires it for such a node when all members have entered the newest epoch, which is the
+earliest time at which a rank can start, and checks that at each delivery. For evictions the check is unchanged.
+
+`ServiceTest.JobFormsInAStoreWithTheRecordOfAnEarlierRelease` cuts the record at the same field as before, which is no longer the last.
+`doctor_misses_unprotected_ranks` also requires status 1.
+
+Not yet checked by anyone but their author.
