@@ -5,7 +5,8 @@
 #include <unistd.h>
 
 static void wait_for_file(const char* path) {
-  if (tdm_get_rank() == 0 && (printf("waiting for %s\n", path) < 0 || fflush(stdout) != 0)) _exit(3);
+  if (tdm_get_rank() == 0 && (printf("waiting for %s\n", path) < 0 || fflush(stdout) != 0))
+    _exit(3);
   for (double is_present = 0; is_present == 0; usleep(50000)) {
     tdm_contribute_value(0, TDM_SUM, tdm_get_rank() == 0 && access(path, F_OK) == 0);
     tdm_wait_barrier();
