@@ -86,8 +86,9 @@ bool publish_file(const fs::path& path, std::string_view contents, const Publish
 
 void sync_directory(const fs::path& path) {
   const FileDescriptor directory(::open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
-  // No call syncs only a directory that this user can write to, but not read.
-  if (directory.get() < 0 && errno == EACCES) return ::sync();
+  // Only a rollback meets a directory that it can write to, but not read. A shared file system
+  // changes that synchronously, and a resume after a reboot trusts no file on the host's own disk.
+  if (directory.get() < 0 && errno == EACCES) return;
   check_system_call(directory.get(), path);
   // EINVAL: the file system has no such operation for directories.
   if (::fsync(directory.get()) != 0 && errno != EINVAL) check_system_call(-1, path);
