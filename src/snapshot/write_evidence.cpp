@@ -44,6 +44,9 @@ class FileProver {
   // Only a barrier orders the changes of different writers.
   void prove_interval(Changes changes);
   void prove_writer(Changes changes, RangeSet& replaced);
+  void add_truncation(const Change& change) {
+    if (change.kind == IntentKind::truncation) truncation_offsets_.insert(change.offset);
+  }
   bool is_comparable(FileRange range) const;
   bool has_checksum(const Change& change, int64_t offset) const;
   // A crash may have left holes in a write, or only its beginning. Bytes that are proved already
@@ -59,7 +62,7 @@ class FileProver {
   RangeSet proved_;
   // What the complete changes of later intervals have overwritten or truncated.
   RangeSet replaced_;
-  // What may have been written after the change that is being compared.
+  // These two have what may have been written or truncated after the change that is being compared.
   RangeSet overlapped_;
   std::set<int64_t> truncation_offsets_;
   std::vector<const Change*> appends_;
@@ -69,7 +72,8 @@ class FileProver {
 
 RangeSet FileProver::prove_changes(Changes changes) {
   for (const Change* change : changes) {
-    if (change->kind == IntentKind::truncation) truncation_offsets_.insert(change->offset);
+    // A rollback's truncations are among these, and may follow any write.
+    if (!change->is_complete) add_truncation(*change);
     if (change->kind == IntentKind::unchecked) proved_.add_range(get_range(*change));
     if (change->kind == IntentKind::append) appends_.push_back(change);
   }
@@ -88,6 +92,7 @@ void FileProver::prove_interval(Changes changes) {
   RangeSet written;
   for_each_run(changes, &Change::writer_index, [&](Changes run) {
     for (const Change* change : run) {
+      if (run.size() != changes.size()) add_truncation(*change);
       if (change->kind != IntentKind::write) continue;
       RangeSet contended;
       contended.add_range(get_range(*change));
@@ -111,6 +116,7 @@ void FileProver::prove_writer(Changes changes, RangeSet& replaced) {
   for (auto next = changes.rbegin(); next != changes.rend(); ++next) {
     const Change& change = **next;
     const FileRange range = get_range(change);
+    add_truncation(change);
     if (change.kind == IntentKind::write) {
       RangeSet visible;
       for (const FileRange gap : replaced_.list_gaps({range.begin, std::min(range.end, size_)})) {
