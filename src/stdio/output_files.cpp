@@ -123,6 +123,10 @@ class DirectoryWriter {
     write_text_at(writer, 0, line);
   }
 
+  void clear_cuts() {
+    for (auto& [writer, stream] : streams_) stream.cut_line_size = 0;
+  }
+
   std::string cut_stream(const StreamWriter& writer, uint64_t end_offset) {
     Stream& stream = streams_[writer];
     stream.cut_offset = end_offset;
@@ -380,6 +384,10 @@ void OutputFiles::store_resumed_line(const StreamWriter& writer, std::string lin
                       state->directory.store_resumed_line(writer, line);
                     },
                     size});
+}
+
+void OutputFiles::clear_cuts() {
+  state_->add_task({[state = state_.get()] { state->directory.clear_cuts(); }});
 }
 
 void OutputFiles::cut_stream(const StreamWriter& writer, uint64_t end_offset) {

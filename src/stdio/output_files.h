@@ -47,6 +47,9 @@ class OutputFiles {
   // Stores the first bytes of a stream; see StoredStream::resumed_size_bytes.
   void store_resumed_line(const StreamWriter& writer, std::string line);
   void finish_stream(const StreamWriter& writer);
+  // Precedes the cuts of a snapshot, and follows an eviction. A stream with an earlier cut may have
+  // a successor by now.
+  void clear_cuts();
   // Reads the incomplete line before `end_offset` for a snapshot. The files have that text.
   void cut_stream(const StreamWriter& writer, uint64_t end_offset);
   // The result of the last such call, once it has taken effect.

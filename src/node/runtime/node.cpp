@@ -57,6 +57,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
       return std::move(*result);
     }
     drains.record_eviction();
+    if (OutputFiles* const files = output.get_files()) files->clear_cuts();
     network_fault = runtime.get_network_fault();
     job_id = runtime.get_job_id().value_or(job_id);
   }

@@ -112,7 +112,10 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                   [this](std::string part) {
                     processes_.get_exporter().handle_part_written(std::move(part));
                   },
-                  [this](uint64_t barrier_count) { processes_.begin_snapshot(barrier_count); },
+                  [this](uint64_t barrier_count) {
+                    if (OutputFiles* const files = output_.get_files()) files->clear_cuts();
+                    processes_.begin_snapshot(barrier_count);
+                  },
                   [this](const std::string& reason) { end_job(kStoppedJobStatus, reason); },
                   [this](uint64_t id) { store_.get_node_state().lineage_id = id; }}),
       membership_(
