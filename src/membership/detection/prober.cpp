@@ -1,5 +1,7 @@
 #include "membership/detection/prober.h"
 
+#include <utility>
+
 namespace tidemark::membership {
 namespace {
 
@@ -59,6 +61,33 @@ void Prober::add_sample() {
   for (const NodeId node : view_.get_sample(kMajoritySampleSize)) {
     if (!targets_.contains(node)) insert_target(node, 0s);
   }
+  for (const NodeId node : get_host_sample()) {
+    if (!targets_.contains(node)) insert_target(node, 0s);
+  }
+}
+
+const std::vector<NodeId>& Prober::get_host_sample() const {
+  if (std::exchange(host_sample_version_, view_.get_version()) == view_.get_version())
+    return host_sample_;
+  host_sample_.clear();
+  if (!view_.is_member) return host_sample_;
+  const std::vector<uint32_t>& host_indices = view_.options.layout.host_indices;
+  const std::vector<Member>& members = view_.record->configuration.members;
+  std::map<uint32_t, std::vector<NodeId>> host_members;
+  for (const Member& member : members)
+    host_members[host_indices[to_index(member.node)]].push_back(member.node);
+  const size_t host_count = host_members.size();
+  if (host_count < 3 || host_count == members.size()) return host_sample_;
+  const auto own_host = host_members.find(host_indices[to_index(view_.get_node())]);
+  const size_t own_index = std::distance(host_members.begin(), own_host);
+  const size_t count = std::min(kMajoritySampleSize, host_count - 1);
+  for (size_t index = 1; index <= count; ++index) {
+    const size_t host_index = (own_index + index * host_count / (count + 1)) % host_count;
+    const std::vector<NodeId>& nodes =
+        std::next(host_members.begin(), static_cast<ptrdiff_t>(host_index))->second;
+    host_sample_.push_back(nodes[to_index(view_.get_node()) % nodes.size()]);
+  }
+  return host_sample_;
 }
 
 std::vector<NodeId> Prober::find_witnesses() const {
@@ -186,6 +215,14 @@ std::vector<NodeId> Prober::get_reachable_sample() const {
 }
 
 bool Prober::has_majority() const {
+  if (const std::vector<NodeId>& nodes = get_host_sample(); !nodes.empty()) {
+    const size_t count = std::ranges::count_if(nodes, std::bind_front(&Prober::is_reachable, this));
+    if (2 * (count + 1) > nodes.size() + 1) return true;
+    const bool is_alone = std::ranges::none_of(targets_, [&](const auto& entry) {
+      return !view_.is_on_same_host(entry.first) && is_reachable(entry.first);
+    });
+    if (is_alone) return false;
+  }
   return 2 * (get_reachable_sample().size() + 1) >=
          view_.get_sample(kMajoritySampleSize).size() + 1;
 }

@@ -75,19 +75,26 @@ class Prober {
   bool has_link_evidence(NodeId node) const;
   std::vector<NodeId> get_reachable_sample() const;
   // Whether at least half of the sample, this node included, is reachable. The store decides
-  // between two halves.
+  // between two halves. Among three or more hosts, one host alone is no majority, because it cannot
+  // commit, and most of the hosts are one, however few nodes they run.
   bool has_majority() const;
   // Whether a target has recently answered after its timeout, so that others may be about to.
   bool expects_reconnections() const { return view_.now < reconnection_deadline_; }
 
  private:
   void insert_target(NodeId node, Duration silence);
+  // One member on each of up to kMajoritySampleSize other hosts. It is empty if the members are on
+  // fewer than three hosts, or if each has its own.
+  const std::vector<NodeId>& get_host_sample() const;
   std::vector<NodeId> find_witnesses() const;
   void send_final_probes();
   void record_return(const Target& target);
 
   const NodeView& view_;
   std::map<NodeId, Target> targets_;
+  // The result of get_host_sample() for the record of this version.
+  mutable uint64_t host_sample_version_ = 0;
+  mutable std::vector<NodeId> host_sample_;
   Duration probe_time_ = kDistantPast;
   Duration final_probe_time_ = kDistantPast;
   Duration reconnection_deadline_{};
