@@ -97,6 +97,9 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       if (link.first == index_ && peer)
         stalls.push_back({.peer = *peer, .duration = cluster_.now_ - time, .is_connected = true});
     }
+    const double rate = cluster_.backlog_rates_[index_];
+    sent_bytes_ += static_cast<uint64_t>(rate * to_seconds(cluster_.now_ - tick_time_));
+    machine_.set_link_use({rate != 0, sent_bytes_});
     machine_.handle_tick(cluster_.now_ - std::exchange(tick_time_, cluster_.now_), stalls);
     if (unreported_pause_ > 0s) machine_.handle_pause(std::exchange(unreported_pause_, 0s));
     schedule_action(machine_.get_tick_interval() + cluster_.draw_duration(0s, 1ms),
@@ -109,10 +112,19 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     if (!retired_peers_.contains(destination)) queue_message(destination, encode_value(message));
   }
 
+  void send_bulk_message(Member destination, Message message) override {
+    send_datagram(destination.node, std::move(message));
+  }
+
   void send_datagram(NodeId destination, Message message) override {
     ++get_history().message_count;
     const uint32_t index = to_index(destination);
-    const Duration contact_delay = cluster_.use_link(index_, index);
+    Duration contact_delay = cluster_.use_link(index_, index);
+    for (const uint32_t end : {index_, index}) {
+      const double limit = cluster_.link_limits_[end];
+      if (limit != 0 && std::holds_alternative<SpeedProbe>(message.body))
+        contact_delay += std::chrono::round<Duration>(kSpeedProbeSize / limit * 1s);
+    }
     if (cluster_.small_packet_links_.contains({index_, index}) &&
         encode_value(message).size() > 1500)
       cluster_.block_link(index_, index);
@@ -335,6 +347,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
   std::set<Member> idle_connection_peers_;
   MembershipMachine machine_;
   Duration tick_time_;
+  uint64_t sent_bytes_ = 0;
   Duration resume_time_{};
   Duration unreported_pause_{};
   std::shared_ptr<const Configuration> configuration_;

@@ -90,6 +90,14 @@ class Cluster {
   void drop_large_packets(uint32_t source, uint32_t destination) {
     small_packet_links_.emplace(source, destination);
   }
+  // Each way, the node's link passes only `bytes_per_second`. 0 removes that limit.
+  void throttle_link(uint32_t index, double bytes_per_second) {
+    link_limits_[index] = bytes_per_second;
+  }
+  // The protocol has a backlog that leaves at this rate, whatever the link passes.
+  void set_slow_backlog(uint32_t index, double bytes_per_second) {
+    backlog_rates_[index] = bytes_per_second;
+  }
   // A failing store takes some swaps without saying so, and a hung one completes calls later.
   void set_store_state(StoreState state) { store_state_ = state; }
   void disconnect_store(uint32_t index);
@@ -149,6 +157,8 @@ class Cluster {
   std::set<Link> datagramless_links_;
   std::set<Link> small_packet_links_;
   std::map<uint32_t, size_t> max_datagram_sizes_;
+  std::map<uint32_t, double> link_limits_;
+  std::map<uint32_t, double> backlog_rates_;
   std::multimap<uint32_t, uint32_t> required_links_;
   std::map<Link, Contact> contacts_;
   std::map<Link, Duration> congestion_times_;

@@ -19,6 +19,7 @@ constexpr Duration kMaxContactSilence = 2s;
 constexpr Duration kMinContactTimeout = 1s;
 // The store is polled during this time, so that a recorded result takes precedence.
 constexpr Duration kLossTimeout = 3s;
+constexpr Duration kSpeedTestLength = 60s;
 // Half of the fraction at which a node withdraws.
 constexpr double kMaxQuarantinePausedFraction = 0.04;
 
@@ -38,9 +39,17 @@ Duration Admission::get_back_off() const {
   return kInitialBackOff * (1U << std::min(eviction_count - 1, kMaxBackOffExponent));
 }
 
+std::optional<Duration> Admission::get_max_probe_time() const {
+  const auto entry = view_.record->max_probe_times_ms.find(view_.get_node());
+  if (get_history().quarantine_ms == 0 || entry == view_.record->max_probe_times_ms.end())
+    return std::nullopt;
+  return std::chrono::milliseconds(entry->second);
+}
+
 bool Admission::is_quarantined() const {
   if (view_.is_drained()) return true;
   if (get_history().quarantine_ms == 0) return false;
+  if (speed_test_.get_min_time() > get_max_probe_time().value_or(Duration::max())) return true;
   const Duration window =
       std::max<Duration>(std::chrono::milliseconds(get_history().quarantine_ms), get_back_off());
   return view_.now < window ||
@@ -132,6 +141,11 @@ void Admission::handle_tick(bool was_paused) {
                 [&](const Member& member) { return !view_.has_member(member); });
   test_links();
   send_due_large_probes();
+  if (const std::optional<Duration> time = get_max_probe_time();
+      time && !speed_test_.is_running() && speed_test_.get_min_time() > *time) {
+    speed_test_.start_test(view_.get_node(), kSpeedTestLength, *time);
+  }
+
   // Other members' failures do not restart the back-off; they only postpone the request.
   const std::vector<NodeId> sample = view_.get_sample(kMajoritySampleSize);
   const size_t contact_count =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "membership/detection/prober.h"
+#include "membership/detection/speed_test.h"
 
 namespace tidemark::membership {
 
@@ -11,7 +12,8 @@ namespace tidemark::membership {
 // All functions require the view to have a record.
 class Admission {
  public:
-  Admission(const NodeView& view, Prober& prober) : view_(view), prober_(prober) {}
+  Admission(const NodeView& view, Prober& prober, SpeedTest& speed_test)
+      : view_(view), prober_(prober), speed_test_(speed_test) {}
 
   void handle_tick(bool was_paused);
   // A message from a member of the recorded job has arrived.
@@ -33,7 +35,9 @@ class Admission {
  private:
   EvictionHistory get_history() const;
   Duration get_back_off() const;
-  // Whether this node has been drained, or has withdrawn and may still be pausing.
+  // The round trip that this node needs, if it has withdrawn for a slow link.
+  std::optional<Duration> get_max_probe_time() const;
+  // Whether this node has been drained, or has withdrawn and may still be pausing or slow.
   bool is_quarantined() const;
   bool would_add_copy() const;
   // A shard whose replicas tell whether the job's data still exists.
@@ -49,6 +53,7 @@ class Admission {
 
   const NodeView& view_;
   Prober& prober_;
+  SpeedTest& speed_test_;
   bool has_contact_ = false;
   // The silent replicas of the observed shard that have been sent a reliable message.
   std::set<Member> silent_replicas_;

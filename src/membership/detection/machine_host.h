@@ -23,6 +23,14 @@ struct LinkStall {
   bool has_process_exited = false;
 };
 
+// The traffic of the protocol's transport. The counts only increase.
+struct LinkUse {
+  // Whether bulk messages are queued or unacknowledged.
+  bool has_backlog = false;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+};
+
 // The outcome of one store request.
 struct StoreResult {
   // The record that was read or installed. Null for an empty store and for a swap that lost.
@@ -38,6 +46,7 @@ class MachineHost {
 
   // See Transport.
   virtual void send_message(Member destination, Message message) = 0;
+  virtual void send_bulk_message(Member destination, Message message) = 0;
   virtual void send_datagram(NodeId destination, Message message) = 0;
   virtual void redial_node(NodeId node) = 0;
   virtual void retire_peer(Member peer) = 0;

@@ -149,13 +149,36 @@ struct PauseReport {
   TIDEMARK_FIELDS(paused_ms)
 };
 
+inline constexpr size_t kSpeedProbeSize = size_t{256} << 10;
+
+// The recipient returns it as a reply; see SpeedTest.
+struct SpeedProbe {
+  uint64_t index = 0;
+  bool is_reply = false;
+  std::string padding = std::string(kSpeedProbeSize, '\0');
+  TIDEMARK_FIELDS(index, is_reply, padding)
+};
+
+// Asks the recipient to test its links to other hosts than the sender's.
+struct SpeedQuery {};
+
+// The shortest round trip of that test so far.
+struct SpeedReport {
+  uint64_t round_trip_ms = 0;
+  TIDEMARK_FIELDS(round_trip_ms)
+};
+
 // The sender was paused for `paused_ms` of the last `window_ms`, and asks to leave the job.
 struct WithdrawalRequest {
   uint64_t paused_ms = 0;
   uint64_t window_ms = 0;
   // See EvictionHistory.
   uint64_t quarantine_ms = 0;
-  TIDEMARK_FIELDS(paused_ms, window_ms, quarantine_ms)
+  // If this is not 0, the cause is instead a link that carries only `bytes_per_second`. See
+  // JobRecord::max_probe_times_ms.
+  uint64_t max_probe_ms = 0;
+  uint64_t bytes_per_second = 0;
+  TIDEMARK_FIELDS(paused_ms, window_ms, quarantine_ms, max_probe_ms, bytes_per_second)
 };
 
 // A user asks that `nodes` leave the job together, and stay out; see drain.h.
@@ -240,7 +263,8 @@ using MessageBody =
     std::variant<Heartbeat, Announcement, AnnouncementReply, StartResult, RecordUpdate, Probe,
                  ProbeReply, RelayedProbe, RelayedReply, ChangeRequest, JoinRequest, JobEnd,
                  PauseQuery, PauseReport, RecordDelta, LeaseRequest, LeaseGrant, LeaseRevocation,
-                 LeaseExpiry, StallReport, LargeProbe, StopNotice>;
+                 LeaseExpiry, StallReport, LargeProbe, StopNotice, SpeedProbe, SpeedQuery,
+                 SpeedReport>;
 
 // The sender's newest record of a running job. All fields are zero if it has none.
 struct MessageHeader {

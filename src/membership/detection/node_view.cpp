@@ -177,11 +177,17 @@ JobRecord NodeView::create_successor(Configuration configuration) const {
           .drained_nodes = record->drained_nodes,
           .last_cancelled_drain = record->last_cancelled_drain,
           .drain_epochs = record->drain_epochs,
-          .memory_limit_bytes = record->memory_limit_bytes};
+          .memory_limit_bytes = record->memory_limit_bytes,
+          .max_probe_times_ms = record->max_probe_times_ms};
 }
 
 void NodeView::send_message(NodeId node, MessageBody body) const {
   host.send_message({node, get_incarnation(node)}, create_message(*this, node, std::move(body)));
+}
+
+void NodeView::send_bulk_message(NodeId node, MessageBody body) const {
+  host.send_bulk_message({node, get_incarnation(node)},
+                         create_message(*this, node, std::move(body)));
 }
 
 void NodeView::send_datagram(NodeId node, MessageBody body) const {

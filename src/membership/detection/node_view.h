@@ -107,6 +107,8 @@ struct NodeView {
 
   // Sends `body` reliably. Requires that `node` is a member.
   void send_message(NodeId node, MessageBody body) const;
+  // The same on a connection of its own, where it delays no other message.
+  void send_bulk_message(NodeId node, MessageBody body) const;
   void send_datagram(NodeId node, MessageBody body) const;
   // Makes a later firewall between this host and that of the member `node` detectable.
   void monitor_firewall(NodeId node) const;

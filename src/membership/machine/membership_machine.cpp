@@ -45,7 +45,7 @@ Duration MembershipMachine::get_tick_interval() const {
   const bool is_urgent = termination_ || (is_forming() && view_.now < kShortTickPeriod);
   if (is_urgent) return kShortTickInterval;
   const bool is_idle = view_.is_large_job() && view_.is_member && prober_.get_targets().empty() &&
-                       !proposer_.has_requests() &&
+                       !proposer_.has_requests() && !speed_test_.is_running() &&
                        view_.get_suspicion_timeout() >= 6 * kIdleTickInterval;
   return is_idle ? kIdleTickInterval : kTickInterval;
 }
@@ -83,12 +83,14 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
     detector_.handle_tick(stalls, observed);
     detector_.update_targets(requester_.has_result());
     withdrawal_.handle_tick();
+    throttling_.handle_tick(link_use_);
     stop_notices_.handle_tick();
   } else if (view_.record) {
     admission_.handle_tick(was_paused);
   } else if (is_forming()) {
     formation_.handle_tick();
   }
+  if (view_.record) speed_test_.handle_tick();
   prober_.send_due_probes();
   advance_state();
 }
@@ -243,6 +245,13 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                    const Duration paused_time =
                        view_.pauses.get_paused_time(std::chrono::milliseconds(query.window_ms));
                    view_.send_datagram(source.node, PauseReport{to_milliseconds(paused_time)});
+                 },
+                 [&](const SpeedProbe& probe) { speed_test_.handle_probe(source, probe); },
+                 [&](const SpeedQuery&) {
+                   if (view_.is_member && is_from_member) throttling_.handle_query(source.node);
+                 },
+                 [&](const SpeedReport& report) {
+                   if (is_from_member) throttling_.handle_report(source.node, report);
                  },
                  [&](const StopNotice& notice) {
                    if (is_from_member) stop_notices_.handle_notice(source, notice);
@@ -450,6 +459,8 @@ void MembershipMachine::advance_member() {
     }
   }
   assessment.withdrawal = withdrawal_.get_request();
+  if (!assessment.withdrawal && !view_.record->withdrawing)
+    assessment.withdrawal = throttling_.get_request();
   for (const DrainRequest& drain : drains_) {
     if (assess_drain(view_.options.layout, get_drain_view(), drain).state == DrainState::ready)
       assessment.drains.push_back(drain);

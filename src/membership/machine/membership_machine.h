@@ -8,6 +8,7 @@
 #include "membership/machine/formation.h"
 #include "membership/machine/requester.h"
 #include "membership/machine/termination.h"
+#include "membership/machine/throttling.h"
 #include "membership/machine/withdrawal.h"
 
 namespace tidemark::membership {
@@ -30,6 +31,7 @@ class MembershipMachine {
   void handle_pause(Duration length) { view_.pauses.record_pause(length); }
   // See ProtocolStatus::is_busy.
   void set_protocol_busy(bool is_busy) { is_protocol_busy_ = is_busy; }
+  void set_link_use(const LinkUse& use) { link_use_ = use; }
   void handle_message(Member source, const Message& message);
   void handle_store_result(const StoreResult& result);
   // The job and its store have ended without this node.
@@ -105,12 +107,14 @@ class MembershipMachine {
   StoreClient store_{view_};
   Prober prober_{view_};
   Formation formation_{view_, store_};
-  Admission admission_{view_, prober_};
+  SpeedTest speed_test_{view_};
+  Admission admission_{view_, prober_, speed_test_};
   FailureDetector detector_{view_, prober_};
   Lease lease_{view_};
   LeaseGrantor grantor_{view_, prober_};
   ProtectionMonitor protection_{view_, prober_};
   Withdrawal withdrawal_{view_};
+  Throttling throttling_{view_, speed_test_};
   StopNotices stop_notices_{view_};
   Proposer proposer_{view_, grantor_};
   Requester requester_{view_, detector_, prober_, proposer_};
@@ -126,6 +130,7 @@ class MembershipMachine {
   Duration long_pause_time_ = kDistantPast;
   bool is_finished_ = false;
   bool is_protocol_busy_ = false;
+  LinkUse link_use_;
   std::optional<std::string> detected_outage_;
   // The delta from the previous record to the current one.
   std::optional<RecordDelta> delta_;

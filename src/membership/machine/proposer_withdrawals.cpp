@@ -13,6 +13,13 @@ constexpr Duration kDrainBatchingDelay = 150ms;
 // A check of the memory plans several withdrawals, which takes time in a large job.
 constexpr Duration kDrainCheckInterval = 1s;
 
+std::string describe_cause(const WithdrawalRequest& request) {
+  if (request.max_probe_ms != 0) return describe_slow_link(request.bytes_per_second);
+  return fmt::format("paused repeatedly, for {:.1f} s of the last {:.1f} s",
+                     static_cast<double>(request.paused_ms) / 1000,
+                     static_cast<double>(request.window_ms) / 1000);
+}
+
 }  // namespace
 
 // One node at a time, and none while a node is about to be evicted.
@@ -25,10 +32,10 @@ std::optional<JobRecord> Proposer::plan_requested_withdrawal() const {
     const std::optional<WithdrawalRequest>& withdrawal = request.value.withdrawal;
     if (!withdrawal || !can_withdraw_node(view_, origin)) continue;
     const std::string cause =
-        fmt::format("node {} (paused repeatedly, for {:.1f} s of the last {:.1f} s)",
-                    to_index(origin), static_cast<double>(withdrawal->paused_ms) / 1000,
-                    static_cast<double>(withdrawal->window_ms) / 1000);
+        fmt::format("node {} ({})", to_index(origin), describe_cause(*withdrawal));
     JobRecord record = view_.create_successor(plan_withdrawal(layout, current, {origin}));
+    record.max_probe_times_ms.erase(origin);
+    if (withdrawal->max_probe_ms != 0) record.max_probe_times_ms[origin] = withdrawal->max_probe_ms;
     if (record.configuration.is_transitional()) {
       record.configuration.reason = "moving the shards of " + cause;
       record.withdrawing = {{origin}, withdrawal->quarantine_ms};
@@ -137,7 +144,10 @@ std::string Proposer::record_departure(JobRecord& record,
     if (view_.get_incarnation(node) != 0) record_eviction(record, node, withdrawing.quarantine_ms);
   }
   const std::string names = describe_nodes({nodes.begin(), nodes.end()});
-  if (!withdrawing.is_drain()) return names + " stays out until it stops pausing";
+  if (!withdrawing.is_drain()) {
+    const bool is_throttled = record.max_probe_times_ms.contains(*nodes.begin());
+    return names + " stays out until " + (is_throttled ? "its link is fast" : "it stops pausing");
+  }
   record.drained_nodes.insert(nodes.begin(), nodes.end());
   for (const NodeId node : nodes) record.drain_epochs[node] = record.configuration.epoch;
   return "drained " + names;

@@ -1,5 +1,7 @@
 #include "membership/machine/withdrawal.h"
 
+#include <fmt/format.h>
+
 #include "membership/planning/topology.h"
 
 namespace tidemark::membership {
@@ -43,6 +45,11 @@ bool can_withdraw_node(const NodeView& view, NodeId node) {
   }
   return has_spare(view) ||
          withdrawn_count < std::max(1U, view.get_node_count() / kNodesPerUnreplacedWithdrawal);
+}
+
+std::string describe_slow_link(uint64_t bytes_per_second) {
+  return fmt::format("its link carries only {:.1f} Mbit/s",
+                     static_cast<double>(bytes_per_second) * 8e-6);
 }
 
 bool has_memory_for_withdrawal(const JobLayout& layout, const Configuration& current,

@@ -30,6 +30,9 @@ class Withdrawal {
 // copy, keeps its number of copies, and has a spare or few withdrawn nodes.
 bool can_withdraw_node(const NodeView& view, NodeId node);
 
+// "its link carries only 9.5 Mbit/s".
+std::string describe_slow_link(uint64_t bytes_per_second);
+
 // Whether the other members have the memory for the share of `nodes`, if each has `cost`. The
 // targets of ranks check their own memory; see RankMoves. For `nodes`, see plan_withdrawal().
 bool has_memory_for_withdrawal(const JobLayout& layout, const Configuration& current,

@@ -87,6 +87,8 @@ struct JobRecord {
   uint64_t memory_limit_bytes = 0;
   // Whether this record completes a withdrawal, whose nodes may still have leases; see lease.h.
   bool has_unfenced_nodes = false;
+  // A node whose last withdrawal was for a slow link joins only after a SpeedProbe of this time.
+  std::map<NodeId, uint64_t> max_probe_times_ms;
 
   bool has_evicted(const Member& member) const;
   // Whether the last removal of `node` was a withdrawal or a drain.
@@ -95,7 +97,8 @@ struct JobRecord {
   TIDEMARK_FIELDS(version, job_id, proposer_incarnation, shape, configuration, evictions,
                   could_move_ranks, withdrawing, has_failed_link, completed_copy_count,
                   cancelled_rebalancing_count, cancelled_withdrawal_count, drained_nodes,
-                  last_cancelled_drain, drain_epochs, memory_limit_bytes, has_unfenced_nodes)
+                  last_cancelled_drain, drain_epochs, memory_limit_bytes, has_unfenced_nodes,
+                  max_probe_times_ms)
 };
 
 JobShape get_job_shape(const JobLayout& layout);

@@ -54,6 +54,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
       machine.handle_missed_end(*exit_status);
     const ProtocolStatus status = protocol.poll_protocol();
     machine.set_protocol_busy(status.is_busy);
+    machine.set_link_use(status.link_use);
     std::vector<membership::LinkStall> stalls;
     const auto add_stall = [&](const StalledLink& link) {
       stalls.push_back({{link.peer.node, link.peer.incarnation},
@@ -158,6 +159,10 @@ struct MembershipService::Implementation final : membership::MachineHost {
     transport.send_message({destination.node, destination.incarnation}, Service::membership,
                            Lane::control, encode_pieces(message));
   }
+  void send_bulk_message(Member destination, Message message) override {
+    transport.send_message({destination.node, destination.incarnation}, Service::membership,
+                           Lane::bulk, encode_pieces(message));
+  }
   void send_datagram(NodeId destination, Message message) override {
     transport.send_datagram(destination, Service::membership, encode_value(message));
   }
@@ -165,7 +170,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
   void redial_node(NodeId node) override { transport.redial_node(node); }
   void open_idle_connection(Member peer) override {
     if (!idle_connection_peers.insert(peer).second) return;
-    // This transport sends nothing else on the bulk lane, and the peer ignores an empty message.
+    // This transport rarely uses the bulk lane otherwise, and the peer ignores an empty message.
     transport.send_message({peer.node, peer.incarnation}, Service::membership, Lane::bulk, {});
   }
   void retire_peer(Member peer) override {

@@ -28,6 +28,7 @@ struct ProtocolStatus {
   bool is_busy = false;
   // The links of the protocol's transport, as that thread last saw them.
   std::vector<StalledLink> stalled_links;
+  membership::LinkUse link_use;
 };
 
 // The part of the node that runs the protocol, on another thread and another transport. The service

@@ -32,7 +32,7 @@ std::shared_ptr<std::mutex> get_call_mutex(const MembershipStore* store) {
 // The store may have the record of an earlier release's job, which lacks the last fields. Their
 // default values are encoded as zeros.
 std::optional<JobRecord> decode_record(std::string value) {
-  constexpr size_t kMaxMissingSize = 32;
+  constexpr size_t kMaxMissingSize = 64;
   for (size_t count = 0; count <= kMaxMissingSize; ++count, value.push_back('\0')) {
     if (std::optional<JobRecord> record = decode_string<JobRecord>(value)) return record;
   }

@@ -73,7 +73,10 @@ void MembershipThread::run_event_loop() try {
 
 void MembershipThread::run_protocol_tick() {
   std::vector<StalledLink> stalls = protocol_transport_.get_stalled_links();
+  const TransportStatistics statistics = protocol_transport_.get_statistics();
+  const bool has_backlog = protocol_transport_.get_bulk_load().backlog_bytes != 0;
   std::unique_lock lock(mutex_);
+  shared_state_.link_use = {has_backlog, statistics.sent_bytes, statistics.received_bytes};
   ++shared_state_.protocol_tick_count;
   shared_state_.protocol_stalls.swap(stalls);
   const auto interval = std::max<Clock::duration>(shared_state_.tick_interval, kMinSampleInterval);
@@ -121,7 +124,8 @@ ProtocolStatus MembershipThread::poll_protocol() {
   shared_state_.drain_view = service_.get_drain_view();
   shared_state_.statistics = transport_.get_statistics();
   shared_state_.tick_interval = service_.get_tick_interval();
-  return {state != EventLoopState::responsive, shared_state_.protocol_stalls};
+  return {state != EventLoopState::responsive, shared_state_.protocol_stalls,
+          shared_state_.link_use};
 }
 
 void MembershipThread::retire_peer(Peer peer) {

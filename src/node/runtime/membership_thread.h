@@ -63,6 +63,7 @@ class MembershipThread final : private ProtocolHost {
   struct SharedState {
     uint64_t protocol_tick_count = 0;
     std::vector<StalledLink> protocol_stalls;
+    membership::LinkUse link_use;
     std::optional<std::chrono::seconds> setup_time;
     std::optional<std::string> outage_reason;
     std::optional<std::string> store_fault;
