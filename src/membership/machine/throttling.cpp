@@ -96,6 +96,7 @@ std::optional<Duration> Throttling::find_healthy_time() const {
   if (!is_saturated_ || test_.get_min_time() <= kFastProbeTime || reports_.size() < majority_count)
     return std::nullopt;
   std::vector<Duration> times;
+  times.reserve(reports_.size());
   for (const auto& [node, time] : reports_) times.push_back(time);
   std::ranges::sort(times);
   const Duration time = times[majority_count - 1];

@@ -25,5 +25,5 @@ if not cluster.wait_for_exit(60):
     exit_with_verdict(1, "the job has not ended 60 s after the loss of one host")
 statuses = cluster.get_exit_statuses()
 if set(statuses.values()) != {0}:
-    exit_with_verdict(1, f"after the loss of one host, the other nodes have the statuses {statuses}")
+    exit_with_verdict(1, f"after the loss of one host, the other nodes exit with {statuses}")
 exit_with_verdict(0, "the job has survived the loss of one host")
