@@ -9,13 +9,13 @@ void ShardReplica::execute(const InputEntry& entry) {
   restart.streams.input += entry.streams.input;
   restart.streams.output = std::max(restart.streams.output, entry.streams.output);
   restart.streams.error = std::max(restart.streams.error, entry.streams.error);
-  restart.reserved_locks.insert(entry.reserved_locks.begin(), entry.reserved_locks.end());
+  reserve_locks(entry.reserved_locks);
   replay_host_->store_inputs(shard_, entry.bytes);
 }
 
 void ShardReplica::execute(const OutputEntry& entry) {
   header_.restart.has_effects = true;
-  header_.restart.reserved_locks.insert(entry.held_locks.begin(), entry.held_locks.end());
+  reserve_locks(entry.held_locks);
 }
 
 void ShardReplica::execute(const InheritLockEntry& entry) {
@@ -70,6 +70,7 @@ void ShardReplica::execute(const FailureEntry& entry) {
   RestartState& restart = header_.restart;
   staged_ = {};
   staged_images_.clear();
+  changed_locks_.reset();
   record.incarnation = entry.incarnation;
   if (!entry.is_move) ++record.restarts_since_commit;
   // A replay may leave the path on which the dead worker took this checkpoint.
@@ -102,11 +103,31 @@ void ShardReplica::execute(const FailureEntry& entry) {
   retain_checkpoints();
 }
 
+void ShardReplica::record_lock_change(LockId lock) {
+  if (changed_locks_) changed_locks_->insert(lock);
+}
+
+void ShardReplica::reserve_locks(const std::set<LockId>& locks) {
+  for (const LockId lock : locks) {
+    if (header_.restart.reserved_locks.insert(lock).second) record_lock_change(lock);
+  }
+}
+
 void ShardReplica::record_committed_locks() {
   RestartState& restart = header_.restart;
   restart.has_effects = true;
-  if (!restart.takes_checkpoints) return;
-  restart.committed_locks = restart.reserved_locks = header_.record.locks;
+  if (!restart.takes_checkpoints) return changed_locks_.reset();
+  if (!changed_locks_) restart.committed_locks = restart.reserved_locks = header_.record.locks;
+  for (const LockId lock :
+       std::exchange(changed_locks_, std::set<LockId>()).value_or(std::set<LockId>())) {
+    for (std::set<LockId>* locks : {&restart.committed_locks, &restart.reserved_locks}) {
+      if (header_.record.locks.contains(lock)) {
+        locks->insert(lock);
+      } else {
+        locks->erase(lock);
+      }
+    }
+  }
   restart.inherited_locks.clear();
 }
 
