@@ -1,6 +1,6 @@
 # A rank was lost although its third checkpoint copy was intact
 
-Findings: `restart_waits_for_hung_disk`, and `third_checkpoint_copy_unused`, which stays open. Found by the tester of the operator's tools, a model.
+Findings: `restart_waits_for_hung_disk`, and `third_checkpoint_copy_unused`. Found by the tester of the operator's tools, a model.
 
 - **Symptom.** With `--replicas 3`, a node crashed while its first backup's checkpoint disk hung. The rank was lost after `--unavailable-timeout`.
 - **Cause.** The new primary is chosen without regard to its disk, and no other replica was tried.
@@ -11,6 +11,8 @@ Findings: `restart_waits_for_hung_disk`, and `third_checkpoint_copy_unused`, whi
   for 30 s still makes all replicas discard the checkpoint.
 - **Second fix.** If the disk never returned, the finished job did not exit, because a worker's disk thread was in an uninterruptible call.
   A node now reads a finalized worker's status from `/proc` if only that thread remains, with `SIGKILL` pending.
-- **Open.** A wrapper still waits for such a worker. The process of that disk's node cannot exit either, and only a launcher abandons it.
+- **Third fix.** A wrapper waited for such a worker. If the program has status 0 and the wrapper's probe has found nothing left to do, as for an exact restart,
+  the node kills the wrapper after 2 s.
+- **Open.** A wrapper with a filter or further commands still waits. The process of that disk's node cannot exit either, and only a launcher abandons it.
   Both would need disk accesses in a separate process, which was not tried.
-- **Tests.** `restart_waits_for_hung_disk`, `hung_disk_blocks_worker_exit`, `blocked_disk_thread_hides_exit_status`, and `Failure.RelocatedRankRestartsOnItsBackupAndKeepsItsReplicas`.
+- **Tests.** `restart_waits_for_hung_disk`, `hung_disk_blocks_worker_exit`, `third_checkpoint_copy_unused`, `blocked_disk_thread_hides_exit_status`, `blocked_disk_thread_stalls_wrapper`, and `Failure.RelocatedRankRestartsOnItsBackupAndKeepsItsReplicas`.

@@ -15,6 +15,9 @@
 namespace tidemark {
 namespace {
 
+// Each exit passes through the state of a blocked one, for a moment.
+constexpr std::chrono::seconds kBlockedProgramTimeout{2};
+
 SubprocessOptions add_channel(SubprocessOptions options, const NodeChannel& channel) {
   options.environment.insert(options.environment.begin(), channel.get_environment_entry());
   // Valgrind otherwise resumes an access after a page fault with outdated registers, or at
@@ -76,11 +79,23 @@ WorkerProcess::WorkerProcess(asio::io_context& io_context, SubprocessOptions opt
 
 void WorkerProcess::detect_blocked_exit() {
   if (has_exited()) return;
-  if (const std::optional<int> wait_status = read_blocked_exit_status(get_process_id())) {
-    process_.abandon_process(*wait_status);
-    // The handler runs later, because it may destroy this object.
-    ::kill(::getpid(), SIGCHLD);
-  }
+  if (const std::optional<int> wait_status = read_blocked_exit_status(get_process_id()))
+    abandon_process(*wait_status);
+}
+
+void WorkerProcess::detect_blocked_program(pid_t program_id) {
+  if (has_exited() || read_blocked_exit_status(program_id) != 0) return;
+  const auto now = std::chrono::steady_clock::now();
+  if (!blocked_program_time_) blocked_program_time_ = now;
+  if (now - *blocked_program_time_ < kBlockedProgramTimeout) return;
+  signal_process_trees({get_process_id()}, SIGKILL);
+  abandon_process(0);
+}
+
+void WorkerProcess::abandon_process(int wait_status) {
+  process_.abandon_process(wait_status);
+  // The handler runs later, because it may destroy this object.
+  ::kill(::getpid(), SIGCHLD);
 }
 
 void WorkerProcess::report_exit() {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
+#include <optional>
 
 #include "channel/node_channel.h"
 #include "common/signal_watcher.h"
@@ -27,14 +29,19 @@ class WorkerProcess {
   // Reports the exit if only the thread of disk_calls.h remains. While that waits for a hung disk,
   // waitpid() does not return the process.
   void detect_blocked_exit();
+  // Likewise for a wrapper that only waits for `program_id`, and so would wait for that disk. It is
+  // killed, and counts as successful, once the program has been blocked for a while with status 0.
+  void detect_blocked_program(pid_t program_id);
 
  private:
+  void abandon_process(int wait_status);
   void report_exit();
 
   ExitHandler on_exit_;
   // The watcher exists before the process does, so it misses no exit.
   SignalWatcher child_signals_;
   Subprocess process_;
+  std::optional<std::chrono::steady_clock::time_point> blocked_program_time_;
 };
 
 }  // namespace tidemark

@@ -368,6 +368,8 @@ void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
     worker.wrapper->check_streams();
     if (worker.streams->has_read_other_input()) return;
     if (worker.is_finalized) worker.process->detect_blocked_exit();
+    if (worker.is_finalized && worker.wrapper->is_only_waiting())
+      worker.process->detect_blocked_program(worker.channel->get_connected_process().process_id);
     if (!worker.watchdog) continue;
     if (const auto reason = worker.watchdog->advance_time(counted_time))
       return fail_replay(Rank{rank}, *reason);

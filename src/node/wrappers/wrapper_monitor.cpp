@@ -157,6 +157,10 @@ void WrapperMonitor::record_kill(int wait_status) {
       "its wrapper {} has reported the kill of its program in the output", reporting_ancestor_));
 }
 
+bool WrapperMonitor::is_only_waiting() const {
+  return ancestor_count_ != 0 && state_.omitted_work.empty() && filters_.is_empty() && !tee_;
+}
+
 std::string WrapperMonitor::get_move_obstacle() const {
   if (!state_.omitted_work.empty())
     return fmt::format("its wrapper would not finish ({})", state_.omitted_work);

@@ -61,6 +61,8 @@ class WrapperMonitor {
   // The program was killed, and the command has ended with `wait_status`.
   void record_kill(int wait_status);
 
+  // Whether the program has wrappers, which do nothing after its success.
+  bool is_only_waiting() const;
   // Returns why the rank must not move to another node, or "".
   std::string get_move_obstacle() const;
 
