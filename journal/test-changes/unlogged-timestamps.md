@@ -1,0 +1,4 @@
+# Tests of a diverging replay block `SIGSEGV` around `RDTSC`
+
+`--replication auto` now logs `RDTSC`, so it no longer makes a replay diverge. The scenarios `timestamp_counter` (`restart_test.cpp`) and `timestamp` (`move_test.py`)
+read the counter while `SIGSEGV` is blocked, which ends the trap. The open finding `failed_rebuild_loses_unsent_pages` uses `RDRAND`. Faults and assertions are unchanged.
