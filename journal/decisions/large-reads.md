@@ -54,3 +54,11 @@ log in place would need no copy, but a record spans several of its parts, and th
 
 A scan of more than 256 MiB now ends with a commit checkpoint, which sends the rank's unsent pages. An interval that reads more than 256 MiB of files sends those
 256 MiB to its backups; it used to drop them with its protection.
+
+## What remains
+
+No fix was built for either.
+
+- **Full input logs delay a recovery,** because commits wait until the new backup has each rank's checkpoint and log. A lower bound than 1 GiB would make all ranks
+  take checkpoints more often, since they pause at one barrier. A fresh checkpoint instead of a long log would need workers to take part in the copy, which a rank that replays cannot.
+- **A replay maps a newly written library from a memory file.** Its logged contents are no longer in memory a second time. The checkpoint directory may be mounted with `noexec`, so it cannot simply hold the mapping.
