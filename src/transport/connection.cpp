@@ -112,8 +112,10 @@ bool Connection::write_frames() {
     return false;
   }
   counters_.sent_bytes.fetch_add(size, std::memory_order_relaxed);
+  size_t offered_size = 0;
+  for (const iovec& buffer : buffers) offered_size += buffer.iov_len;
   encoder_.consume_bytes(size);
-  return encoder_.is_empty();
+  return static_cast<size_t>(size) == offered_size;
 }
 
 void Connection::resume_write(const std::error_code& /*error*/) {

@@ -46,7 +46,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void set_low_water_mark(size_t size);
   void complete_read(const std::error_code& error, size_t size);
-  // Makes one system call, and returns false if the socket did not take all bytes of the encoder.
+  // Makes one system call, and returns false if the socket did not take all of its bytes.
   bool write_frames();
   void resume_write(const std::error_code& error);
   // `violation` is null unless the peer's stream was malformed.

@@ -127,7 +127,7 @@ bool ControlLink::handle_frame(Frame frame) {
   apply_acknowledgement(header.acknowledgement);
   if (header.kind == FrameKind::acknowledgement) return true;
   if (!unacknowledged_time_) unacknowledged_time_ = Clock::now();
-  unacknowledged_size_ += sizeof header + header.payload_size;
+  unacknowledged_size_ += sizeof header + frame.payload.size();
   if (header.sequence >= resume_sequence_) {
     resume_sequence_ = header.sequence + 1;
     host_.deliver_frame(peer_, std::move(frame));

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/serialization.h"
 
 namespace tidemark::transport {
 namespace {
@@ -35,9 +36,9 @@ Bytes encrypt_frame(FrameCipher& cipher, const FrameHeader& header, std::span<co
 }
 
 const char* find_header_error(const FrameHeader& header) {
-  if (header.kind > FrameKind::bundle) return "unknown frame kind";
+  if (header.kind > FrameKind::fragment) return "unknown frame kind";
   if (header.service > Service::diagnosis) return "unknown service";
-  const size_t max_size = header.kind == FrameKind::acknowledgement ? 0 : kMaxMessageSize;
+  const size_t max_size = header.kind == FrameKind::acknowledgement ? 0 : kMaxFrameSize;
   return header.payload_size > max_size ? "payload_size exceeds the limit" : nullptr;
 }
 
@@ -50,6 +51,35 @@ size_t OutgoingMessage::get_size() const {
 }
 
 void FrameEncoder::append_frame(const OutgoingMessage& message, uint64_t acknowledgement) {
+  if (pending_frames_.empty() && message.get_size() <= kMaxFrameSize)
+    return encode_frame(message, acknowledgement);
+  std::vector<Bytes> pieces;
+  size_t free_size = kMaxFrameSize;
+  for (const Bytes& piece : message.pieces) {
+    for (size_t offset = 0; offset < piece.size();) {
+      if (free_size == 0) {
+        pending_frames_.emplace_back(
+            OutgoingMessage{.kind = FrameKind::fragment, .pieces = std::exchange(pieces, {})}, 0);
+        free_size = kMaxFrameSize;
+      }
+      const size_t size = std::min(free_size, piece.size() - offset);
+      pieces.push_back(piece.get_slice(offset, size));
+      offset += size;
+      free_size -= size;
+    }
+  }
+  pending_frames_.emplace_back(
+      OutgoingMessage{message.kind, message.service, message.sequence, std::move(pieces)},
+      acknowledgement);
+  encode_pending_frames();
+}
+
+void FrameEncoder::encode_pending_frames() {
+  for (; !pending_frames_.empty() && !is_full(); pending_frames_.pop_front())
+    encode_frame(pending_frames_.front().first, pending_frames_.front().second);
+}
+
+void FrameEncoder::encode_frame(const OutgoingMessage& message, uint64_t acknowledgement) {
   FrameHeader header{.sequence = message.sequence,
                      .acknowledgement = acknowledgement,
                      .payload_size = static_cast<uint32_t>(message.get_size()),
@@ -114,11 +144,12 @@ void FrameEncoder::consume_bytes(size_t size) {
     Bytes& segment = segments_.front();
     if (size < segment.size()) {
       segment = segment.get_slice(size, segment.size() - size);
-      return;
+      break;
     }
     size -= segment.size();
     segments_.pop_front();
   }
+  encode_pending_frames();
 }
 
 bool FrameEncoder::is_full() const { return size_ >= kBatchSize || segments_.size() >= IOV_MAX; }
@@ -142,13 +173,24 @@ void FrameDecoder::commit_bytes(size_t size) {
 
 std::optional<Frame> FrameDecoder::take_frame() {
   if (!bundle_.payload.empty()) return take_bundled_frame();
+  std::optional<Frame> frame = take_single_frame();
+  for (; frame && frame->header.kind == FrameKind::fragment; frame = take_single_frame())
+    fragments_.push_back(std::move(frame->payload));
+  if (frame && !fragments_.empty()) {
+    fragments_.push_back(std::move(frame->payload));
+    frame->payload = join_pieces(std::exchange(fragments_, {}));
+  }
+  if (!frame || frame->header.kind != FrameKind::bundle) return frame;
+  bundle_ = std::move(*frame);
+  return take_bundled_frame();
+}
+
+std::optional<Frame> FrameDecoder::take_single_frame() {
   if (error_ == nullptr && !frame_ && end_ - begin_ >= sizeof(FrameHeader)) begin_frame();
   if (error_ != nullptr || !frame_ || !missing_payload_.empty()) return std::nullopt;
   error_ = verify_payload();
   if (error_ != nullptr) return std::nullopt;
-  if (frame_->header.kind != FrameKind::bundle) return std::exchange(frame_, std::nullopt);
-  bundle_ = *std::exchange(frame_, std::nullopt);
-  return take_bundled_frame();
+  return std::exchange(frame_, std::nullopt);
 }
 
 // The payload is a copy, so that a retained message does not keep the others allocated (I6).

@@ -16,8 +16,11 @@
 
 namespace tidemark::transport {
 
-// A bundle carries several messages and datagrams. Only the encoder and the decoder see it.
-enum class FrameKind : uint8_t { acknowledgement, message, datagram, bundle };
+// A bundle carries several messages and datagrams. Fragments precede the frame with the end of a
+// payload that exceeds kMaxFrameSize. Only the encoder and the decoder see these two kinds.
+enum class FrameKind : uint8_t { acknowledgement, message, datagram, bundle, fragment };
+
+inline constexpr size_t kMaxFrameSize = size_t{2} << 20;
 
 struct OutgoingMessage {
   FrameKind kind = FrameKind::acknowledgement;
@@ -68,7 +71,8 @@ class FrameEncoder {
  public:
   explicit FrameEncoder(FrameProtection protection) : protection_(std::move(protection)) {}
 
-  // Encrypts the pieces of `message` into a buffer, or else shares them.
+  // Encrypts the pieces of `message` into a buffer, or else shares them. It encodes each further
+  // fragment only when the earlier ones are nearly written.
   void append_frame(const OutgoingMessage& message, uint64_t acknowledgement);
   // Appends one frame with as many `messages` from `first_index` on as fit, and at least one.
   // Returns their number. A frame costs more to encrypt than a small message.
@@ -83,9 +87,13 @@ class FrameEncoder {
   bool is_full() const;
 
  private:
+  void encode_frame(const OutgoingMessage& message, uint64_t acknowledgement);
+  void encode_pending_frames();
   void append_segment(Bytes segment);
 
   FrameProtection protection_;
+  // With their acknowledgements. Empty unless is_full().
+  std::deque<std::pair<OutgoingMessage, uint64_t>> pending_frames_;
   std::deque<Bytes> segments_;
   size_t size_ = 0;
   std::vector<iovec> buffers_;
@@ -105,10 +113,11 @@ class FrameDecoder {
 
   // Null unless the stream is malformed, after which there are no more frames.
   const char* get_error() const { return error_; }
-  bool has_partial_payload() const { return frame_.has_value(); }
+  bool has_partial_payload() const { return frame_.has_value() || !fragments_.empty(); }
 
  private:
   void begin_frame();
+  std::optional<Frame> take_single_frame();
   std::optional<Frame> take_bundled_frame();
   // These two decrypt if necessary, and return an error or null.
   const char* verify_header(FrameHeader& header);
@@ -126,6 +135,7 @@ class FrameDecoder {
   std::span<std::byte> missing_payload_;
   // Its payload has the messages that take_frame() has yet to return.
   Frame bundle_;
+  std::vector<Bytes> fragments_;
   const char* error_ = nullptr;
 };
 

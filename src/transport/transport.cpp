@@ -106,10 +106,6 @@ struct Transport::Implementation final : LinkHost {
   // Validates and counts a message. Returns false if it is for this node and has been posted.
   bool admit_message(Peer destination, const OutgoingMessage& message) {
     TIDEMARK_CHECK(to_index(destination.node) < context.options.addresses.size());
-    if (message.get_size() > kMaxMessageSize) {
-      throw std::length_error(fmt::format("a message of {} bytes exceeds the limit of {} bytes",
-                                          message.get_size(), kMaxMessageSize));
-    }
     ++statistics.sent_message_count;
     if (destination != context.options.self) return true;
     asio::post(context.io_context,

@@ -45,8 +45,6 @@ enum class Lane : uint8_t {
   bulk,
 };
 
-inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
-
 struct TransportOptions {
   Peer self;
   // Indexed by NodeId.
@@ -135,8 +133,8 @@ class Transport {
   void set_handler(Service service, Handler handler);
 
   // Queues the concatenation of `pieces`, and keeps them until the peer acknowledges it. Control
-  // messages that one handler queues for a peer leave in one system call. Throws
-  // std::length_error above kMaxMessageSize. The destination may be this node itself.
+  // messages that one handler queues for a peer leave in one system call. A message may have
+  // any size. The destination may be this node itself.
   void send_message(Peer destination, Service service, Lane lane, std::vector<Bytes> pieces);
   // Sends a small message to whichever incarnation listens at `node`, at most once. It is dropped
   // if a connection attempt fails or is pending with many such messages, and never counts as a

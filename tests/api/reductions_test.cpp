@@ -101,8 +101,9 @@ TEST(Reductions, EncodingOfEveryKindDoesNotDependOnOrderOrGrouping) {
       key.kind = static_cast<ReductionKind>(random() % 4);
       const bool is_elementwise = key.kind <= ReductionKind::integer;
       key.operation = static_cast<ReductionOperation>(random() % (is_elementwise ? 3 : 2));
-      value.words.resize(is_elementwise ? 1 + random() % 4 : 2);
-      for (uint64_t& word : value.words) word = choices[random() % choices.size()];
+      std::vector<uint64_t> words(is_elementwise ? 1 + random() % 4 : 2);
+      for (uint64_t& word : words) word = choices[random() % choices.size()];
+      value.words = words;
     }
     const auto encode_total = [&] {
       std::ranges::shuffle(values, random);
@@ -142,6 +143,53 @@ TEST(Reductions, BroadcastsMustBeEqual) {
   const ReductionKey key{.kind = ReductionKind::broadcast};
   EXPECT_EQ(reduce_words(key, {{1, 2}, {1, 2}}), (ReductionValue{{1, 2}}));
   EXPECT_TRUE(reduce_words(key, {{1, 2}, {1, 3}, {1, 2}}).is_undefined);
+}
+
+TEST(Reductions, ElementsOfAnArrayEqualTheirSeparateSums) {
+  check_seeded_property([](std::mt19937_64& random) {
+    const std::vector<double> special_values{0, -0.0, 1, -1, Limits::infinity(), Limits::max()};
+    std::vector<std::vector<double>> terms(12);
+    Reductions total;
+    for (int index = 0; index < 6; ++index) {
+      std::vector<uint64_t> words(index == 3 ? terms.size() : 1 + random() % terms.size());
+      for (size_t element = 0; element < words.size(); ++element) {
+        terms[element].push_back(random() % 2 == 0
+                                     ? generate_finite_value(random)
+                                     : special_values[random() % special_values.size()]);
+        words[element] = to_bits(terms[element].back());
+      }
+      total.add_value({0, sum}, ReductionValue{words});
+      total = decode_value<Reductions>(encode_value(total)).value();
+    }
+    const ReductionValue result = total.compute_results().at({0, sum});
+    for (size_t element = 0; element < terms.size(); ++element)
+      RC_ASSERT(result.words.at(element) == to_bits(reduce_values(sum, terms[element])));
+  });
+}
+
+TEST(Reductions, SumsOfSimilarTermsTakeAtMostThreeWords) {
+  constexpr size_t kElementCount = 1000;
+  Reductions total;
+  for (size_t rank = 0; rank < 100; ++rank) {
+    std::vector<uint64_t> words(kElementCount);
+    for (size_t index = 0; index < words.size(); ++index)
+      words[index] = to_bits(0.1 * static_cast<double>(rank + index));
+    total.add_value({0, sum}, ReductionValue{words});
+    EXPECT_LE(total.count_bytes(), (rank == 0 ? 1 : 3) * kElementCount * sizeof(uint64_t));
+  }
+}
+
+TEST(Reductions, DiscardedArraysStayUndefinedAndScalarsRemain) {
+  Reductions part;
+  part.add_value({0, sum}, ReductionValue{{to_bits(1), to_bits(2), to_bits(3)}});
+  part.add_value({1, sum}, 5);
+  Reductions total = part;
+  total.discard_arrays();
+  part.merge_values(total);
+  total.merge_values(part);
+  const ReductionResults results = total.compute_results();
+  EXPECT_EQ(results.at({0, sum}), (ReductionValue{.is_undefined = true, .exceeds_memory = true}));
+  EXPECT_EQ(results.at({1, sum}).get_real(), 15);
 }
 
 TEST(Reductions, SumRoundsOnceToNearestEven) {

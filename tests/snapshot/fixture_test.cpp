@@ -46,13 +46,13 @@ TEST(Fixture, ManifestKeepsEveryKindOfReduction) {
                                        {{.kind = broadcast}, {{3, 0x616263}}}};
   EXPECT_EQ(decode_manifest(encode_manifest(manifest)).header.reduction_results,
             manifest.header.reduction_results);
-  manifest.header.reduction_results[{.kind = broadcast}].words[0] = 9;
+  manifest.header.reduction_results[{.kind = broadcast}].words = {9, 0x616263};
   EXPECT_THROW(decode_manifest(encode_manifest(manifest)), std::runtime_error);
 }
 
 TEST(Fixture, ManifestThatIsTooLargeToReadIsNotPublished) {
   Manifest manifest = open_newest_generation(kFixture).get_manifest();
-  manifest.header.reduction_results[{}].words.resize(kMaxManifestSize / 16);
+  manifest.header.reduction_results[{}].words = std::vector<uint64_t>(kMaxManifestSize / 16);
   const TemporaryDirectory directory;
   EXPECT_THAT(
       [&] {

@@ -91,14 +91,28 @@ TEST_F(DeliveryTest, MessagesToSelfNeedNoConnection) {
   EXPECT_EQ(node.transport.get_statistics().session_count, 0);
 }
 
-TEST_F(DeliveryTest, OversizedMessageIsRefused) {
+TEST_F(DeliveryTest, MessageOfAnySizeArrivesOnEachLane) {
   create_addresses(2);
-  TestNode& node = start_node(0);
-  const std::vector<Bytes> pieces(257, create_payload(0, 1 << 20));
-  EXPECT_THROW(node.transport.send_message({NodeId{1}, 1}, Service::protocol, Lane::bulk, pieces),
-               std::length_error);
-  EXPECT_EQ(node.transport.get_bulk_load().backlog_bytes, 0);
-  EXPECT_EQ(node.transport.get_bulk_load().unsent_bytes, 0);
+  TestNode& sender = start_node(0);
+  TestNode& receiver = start_node(1);
+  const Bytes piece = create_payload(0, (1 << 20) + 1);
+  constexpr size_t kPieceCount = 257;
+  size_t received_count = 0;
+  receiver.transport.set_handler(Service::membership, [&](Peer, const Bytes& message) {
+    ++received_count;
+    ASSERT_EQ(message.size(), kPieceCount * piece.size());
+    for (size_t offset = 0; offset < message.size(); offset += piece.size())
+      ASSERT_EQ(std::memcmp(message.data() + offset, piece.data(), piece.size()), 0);
+  });
+  size_t sent_count = 0;
+  for (const Lane lane : {Lane::control, Lane::bulk}) {
+    sender.transport.send_message(receiver.peer, Service::membership, lane,
+                                  std::vector(kPieceCount, piece));
+    ++sent_count;
+    run_until([&] { return received_count == sent_count && sender.is_quiescent(); });
+  }
+  EXPECT_EQ(sender.transport.get_bulk_load().backlog_bytes, 0);
+  EXPECT_EQ(sender.transport.get_bulk_load().unsent_bytes, 0);
 }
 
 TEST_F(DeliveryTest, HostNameIsResolved) {

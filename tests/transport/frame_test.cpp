@@ -142,11 +142,24 @@ TEST(FrameTest, InvalidHeadersFailBeforeAnyPayloadArrives) {
   FrameHeader header = sign_header({.payload_size = 100, .kind = FrameKind::message});
   EXPECT_STREQ(find_error(header, kSeed), nullptr);
   EXPECT_STREQ(find_error(header, kSeed + 1), "header checksum mismatch");
-  header.payload_size = kMaxMessageSize + 1;
+  header.payload_size = kMaxFrameSize + 1;
   EXPECT_STREQ(find_error(header, kSeed), "header checksum mismatch");
   EXPECT_STREQ(find_error(sign_header(header), kSeed), "payload_size exceeds the limit");
-  EXPECT_STREQ(find_error(sign_header({.kind = FrameKind{4}}), kSeed), "unknown frame kind");
+  EXPECT_STREQ(find_error(sign_header({.kind = FrameKind{5}}), kSeed), "unknown frame kind");
   EXPECT_STREQ(find_error(sign_header({.service = Service{0xff}}), kSeed), "unknown service");
+}
+
+TEST(FrameTest, LargeMessagesTravelInFragments) {
+  const std::vector<size_t> sizes{kMaxFrameSize, kMaxFrameSize + 1, 0, 3 * kMaxFrameSize, 100};
+  for (const bool is_encrypted : {false, true}) {
+    std::mt19937 generator(1);
+    FrameDecoder decoder(create_protection(is_encrypted), 500);
+    EXPECT_EQ(
+        decode_frames(decoder, encode_frames(sizes, is_encrypted, generator), sizes, generator),
+        sizes.size());
+    EXPECT_EQ(decoder.get_error(), nullptr);
+    EXPECT_FALSE(decoder.has_partial_payload());
+  }
 }
 
 TEST(FrameTest, BundlesYieldTheirMessagesInOrder) {

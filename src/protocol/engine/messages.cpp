@@ -17,8 +17,8 @@ TrafficClass get_traffic_class(const Message& message) {
     return TrafficClass::migration;
   }
   if (holds_one_of<LogPull, LogsSynchronized, RecoveryStart, CopyStart, CheckpointCopyStart,
-                   CopiesComplete, ReplayDiff, ReplayEnd, RecoveryReport, RecoveryEnd,
-                   CombinedPagesReport, CombinedPagesRestore>(message)) {
+                   CopiesComplete, ReplayDiff, ReplayEnd, RecoveryReductions, RecoveryReport,
+                   RecoveryEnd, CombinedPagesReport, CombinedPagesRestore>(message)) {
     return TrafficClass::recovery;
   }
   return TrafficClass::coherence;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/sync/reduction_limit.h"
+
 namespace tidemark {
 
 void Barrier::add_arrival(Rank rank) {
@@ -33,11 +35,19 @@ void Barrier::finish_arrival_delay() {
   arrive_if_complete();
 }
 
+void Barrier::add_contributions(const Contributions& contributions) {
+  merge_within_memory_limit(total_.contributions, contributions, node_, replicas_);
+}
+
+void Barrier::handle_message(NodeId /*source*/, const BarrierReductions& part) {
+  add_contributions({part.reductions});
+}
+
 void Barrier::handle_message(NodeId /*source*/, const BarrierArrive& arrival) {
   total_.has_waiting_rank |= arrival.has_waiting_rank;
   total_.prevents_snapshot |= arrival.prevents_snapshot;
   total_.exited_rank = get_lower_rank(total_.exited_rank, arrival.exited_rank);
-  total_.contributions.merge_values(arrival.contributions);
+  add_contributions(arrival.contributions);
   for (BarrierParticipant* participant : participants_) participant->merge_arrival(total_, arrival);
   ++arrived_child_count_;
   arrive_if_complete();
@@ -57,17 +67,25 @@ void Barrier::arrive_if_complete() {
 
   const auto parent = node_.tree.get_parent();
   if (!parent) return complete_barrier();
-  const size_t size = total_.count_payload_bytes();
-  node_.send_message(*parent, std::exchange(total_, {}), size);
+  send_arrival(*parent);
+}
+
+void Barrier::send_arrival(NodeId parent) {
+  size_t payload_size = total_.count_payload_bytes();
+  const size_t batch_size = node_.options.get_batch_size();
+  for (Reductions& rest = total_.contributions.reductions; rest.count_bytes() > batch_size;) {
+    node_.send_message(parent, BarrierReductions{rest.take_part(batch_size)});
+    // On the bulk lane, the arrival could overtake that message.
+    payload_size = 0;
+  }
+  node_.send_message(parent, std::exchange(total_, {}), payload_size);
 }
 
 void Barrier::add_local_ranks(BarrierArrive& total) {
   for (const Rank rank : replicas_.get_local_ranks()) {
     const CommitRecord& record = replicas_.get_record(rank);
     const auto contributions = record.contributions.find(node_.barrier_count + 1);
-    if (contributions != record.contributions.end()) {
-      total.contributions.merge_values(contributions->second);
-    }
+    if (contributions != record.contributions.end()) add_contributions(contributions->second);
     const RankState state = exited_ranks_.contains(rank) ? RankState::exited : record.state;
     if (state == RankState::exited) total.exited_rank = get_lower_rank(total.exited_rank, rank);
     if (state != RankState::alive) continue;
@@ -95,6 +113,9 @@ void Barrier::complete_barrier() {
   total_.prevents_snapshot |= state_.lost_rank.has_value();
   release_ = {.lamport_time = node_.clock.get_time(),
               .results = total_.contributions.compute_results()};
+  // A snapshot cannot store such a result.
+  for (const auto& [key, result] : release_.results.reductions)
+    total_.prevents_snapshot |= result.exceeds_memory;
   for (BarrierParticipant* participant : participants_)
     participant->build_release(total_, release_);
   prepare_release(0);

@@ -42,6 +42,7 @@ class Barrier final : private BarrierGate {
   // Whether the workers may pass the barrier that completed last.
   bool can_depart() const { return departure_delay_count_ == 0; }
 
+  void handle_message(NodeId source, const BarrierReductions& part);
   void handle_message(NodeId source, const BarrierArrive& arrival);
   void handle_message(NodeId source, BarrierRelease& release);
 
@@ -51,7 +52,9 @@ class Barrier final : private BarrierGate {
   void finish_arrival_delay();
 
   void arrive_if_complete();
+  void add_contributions(const Contributions& contributions);
   void add_local_ranks(BarrierArrive& total);
+  void send_arrival(NodeId parent);
   // The root calls these two.
   void complete_barrier();
   void prepare_release(size_t participant_index);

@@ -50,11 +50,10 @@ tdm_status contribute_elements(uint32_t slot, int operation, ReductionKind kind,
   if (count == 0) return TDM_OK;
   check_pointer("values", values);
   check_count("count", count, kWordSize);
-  ReductionValue value{std::vector<uint64_t>(count)};
-  std::memcpy(value.words.data(), values, count * kWordSize);
-  if (kind == ReductionKind::real)
-    report_numbers("a reduction", value.words.data(), count, kWordSize);
-  worker.contribute_value(key, value);
+  std::vector<uint64_t> words(count);
+  std::memcpy(words.data(), values, count * kWordSize);
+  if (kind == ReductionKind::real) report_numbers("a reduction", words.data(), count, kWordSize);
+  worker.contribute_value(key, {std::move(words)});
   return TDM_OK;
 }
 
@@ -65,13 +64,14 @@ tdm_status get_elements(uint32_t slot, int operation, ReductionKind kind, void* 
   if (count == 0) return TDM_OK;
   check_pointer("result", results);
   check_count("count", count, kWordSize);
-  ReductionValue result = worker.get_reduction(key);
+  const ReductionValue result = worker.get_reduction(key);
   if (result.is_undefined) {
     throw std::invalid_argument(
         fmt::format("a sum of slot {} is outside the range of a 64-bit integer", slot));
   }
-  result.words.resize(count, get_identity(key));
-  std::memcpy(results, result.words.data(), count * kWordSize);
+  std::vector<uint64_t> words(count, get_identity(key));
+  std::copy_n(result.words.begin(), std::min(count, result.words.size()), words.begin());
+  std::memcpy(results, words.data(), count * kWordSize);
   return TDM_OK;
 }
 
@@ -164,12 +164,12 @@ tdm_status tdm_broadcast_bytes(uint32_t slot, const void* data, size_t size) {
     Worker& worker = get_running_worker();
     if (size != 0) check_pointer("data", data);
     check_count("size", size, 1);
-    ReductionValue value{std::vector<uint64_t>(1 + (size + kWordSize - 1) / kWordSize)};
-    value.words[0] = size;
+    std::vector<uint64_t> words(1 + (size + kWordSize - 1) / kWordSize);
+    words[0] = size;
     std::copy_n(static_cast<const std::byte*>(data), size,
-                reinterpret_cast<std::byte*>(value.words.data() + 1));
-    report_bytes(value.words.data() + 1, size, kWordSize);
-    worker.contribute_value(build_key(slot, 0, ReductionKind::broadcast), value);
+                reinterpret_cast<std::byte*>(words.data() + 1));
+    report_bytes(words.data() + 1, size, kWordSize);
+    worker.contribute_value(build_key(slot, 0, ReductionKind::broadcast), {std::move(words)});
     return TDM_OK;
   });
 }
