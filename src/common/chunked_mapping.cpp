@@ -11,6 +11,9 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kMaxSingleChunkCount = 256;
+// A group takes addresses that no chunk needs, so under a ulimit -v only vm.max_map_count justifies
+// it.
+constexpr size_t kMaxLimitedSingleChunkCount = 8192;
 constexpr size_t kChunksPerGroup = 64;
 
 bool is_address_space_unlimited() {
@@ -43,7 +46,8 @@ std::byte* ChunkedMapping::map_chunk(size_t chunk_index) const {
       extend_memory_file(layout_.descriptor,
                          layout_.file_offset + growth_count * layout_.file_growth_size);
     }
-    if (chunks_.size() >= kMaxSingleChunkCount && is_address_space_unlimited()) {
+    if (chunks_.size() >= kMaxLimitedSingleChunkCount ||
+        (chunks_.size() >= kMaxSingleChunkCount && is_address_space_unlimited())) {
       std::byte* const address = map_chunk_group(chunk_index);
       chunks_.try_emplace(chunk_index);
       return entry = address;

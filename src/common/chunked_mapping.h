@@ -13,8 +13,8 @@ inline constexpr size_t kChunkSize = size_t{64} << 20;
 
 // A large, sparsely used array whose chunks are mapped at their first use, so that the others count
 // against none of ulimit -v, -d and -f. Chunks are not adjacent in memory, and a forked child does
-// not inherit them. Without a ulimit -v, many chunks of a file share each mapping beyond the first
-// few hundred, which bounds the use of vm.max_map_count. Thread-safe.
+// not inherit them. Beyond the first few hundred chunks of a file, or a few thousand under a
+// ulimit -v, many share each mapping, which bounds the use of vm.max_map_count. Thread-safe.
 class ChunkedMapping {
  public:
   struct Layout {

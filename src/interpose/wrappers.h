@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "common/pages.h"
+#include "common/reserved_addresses.h"
 #include "interpose/redirection.h"
 #include "interpose/system_calls.h"
 
@@ -20,7 +20,7 @@ inline std::atomic<OutputObserver> output_observer = nullptr;
 inline bool is_shared(const void* address) {
   return reinterpret_cast<uintptr_t>(address) -
              shared_base_address.load(std::memory_order_relaxed) <
-         kAddressSpaceSize;
+         kReservedAddressSize;
 }
 
 inline void report_output(const void* address, size_t size) {

@@ -10,6 +10,7 @@
 #include "cli/job/environment.h"
 #include "cli/job/hosts.h"
 #include "common/pages.h"
+#include "common/reserved_addresses.h"
 
 namespace tidemark {
 namespace {
@@ -72,9 +73,9 @@ void add_limit_options(CLI::App& app, JobDescription& job) {
              require_condition(
                  CLI::detail::lexical_cast(text, address) && address != 0 &&
                      address % kHugePageSize == 0 &&
-                     address < kUserAddressLimit - kAddressSpaceSize,
+                     address < kUserAddressLimit - kReservedAddressSize,
                  "--base-address '{}' is not a positive multiple of {:#x} below {:#x}", text,
-                 kHugePageSize, kUserAddressLimit - kAddressSpaceSize);
+                 kHugePageSize, kUserAddressLimit - kReservedAddressSize);
            });
 }
 

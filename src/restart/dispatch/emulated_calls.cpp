@@ -5,7 +5,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include "common/pages.h"
+#include "common/reserved_addresses.h"
 #include "restart/clocks/clocks.h"
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/external_termination.h"
@@ -482,7 +482,7 @@ long emulate_futex(SystemCallArguments arguments) {
                             ? wait_for_futex(arguments)
                             : invoke_cancellable_call(SYS_futex, arguments);
     const uint64_t offset = arguments[0] - log_state.options.shared_base_address;
-    if (result != -EFAULT || offset >= kAddressSpaceSize || fault_count == kMaxFaultCount)
+    if (result != -EFAULT || offset >= kReservedAddressSize || fault_count == kMaxFaultCount)
       return result;
     // The fault handler makes the page readable again.
     std::ignore = uint32_t{*reinterpret_cast<const volatile uint32_t*>(arguments[0])};

@@ -15,7 +15,7 @@
 #include <climits>
 #include <vector>
 
-#include "common/pages.h"
+#include "common/reserved_addresses.h"
 #include "restart/image/thread_state.h"
 #include "restart/log/allow_list.h"
 #include "restart/log/call_table.h"
@@ -70,7 +70,7 @@ Instructions allow_address_range(uint64_t begin, uint64_t end) {
 
 Instructions allow_shared_addresses() {
   const uint64_t base_address = log_state.options.shared_base_address;
-  return allow_address_range(base_address, base_address + kAddressSpaceSize + UINT32_MAX);
+  return allow_address_range(base_address, base_address + kReservedAddressSize + UINT32_MAX);
 }
 
 // For madvise() and mprotect(), which also pass for the library's and the shared addresses.

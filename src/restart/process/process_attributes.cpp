@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "common/pages.h"
+#include "common/reserved_addresses.h"
 #include "restart/image/process_image.h"
 #include "restart/image/thread_state.h"
 #include "restart/log/log_state.h"
@@ -50,7 +50,7 @@ FlaggedRange parse_flags(AddressRange range, std::string_view line) {
 bool is_library_range(AddressRange range) {
   const uint64_t base_address = log_state.options.shared_base_address;
   return range.overlaps({kLibraryHeapRange.begin, kLibraryMappingRange.end}) ||
-         range.overlaps({base_address, base_address + kAddressSpaceSize});
+         range.overlaps({base_address, base_address + kReservedAddressSize});
 }
 
 class ProcessAttributes final : public ProcessResource {

@@ -14,19 +14,23 @@ namespace {
 constexpr int kInstallGuardAdvice = 102;
 constexpr int kRemoveGuardAdvice = 103;
 
-Mapping map_view_part(int descriptor, size_t offset, size_t size, std::byte* address) {
+}  // namespace
+
+Mapping map_file_part(int descriptor, size_t offset, size_t size, int protection,
+                      std::byte* address) {
   // After a replay, the program's threads already use these addresses. Valgrind restores no
   // process, and its Memcheck would report each page fault in a range that was never accessible.
-  const int protection = is_under_valgrind() ? PROT_READ : PROT_NONE;
-  Mapping part(size, protection, MAP_SHARED | MAP_FIXED_NOREPLACE, descriptor, offset, address);
+  const int first_protection = is_under_valgrind() ? protection | PROT_READ : protection;
+  Mapping part(size, first_protection, MAP_SHARED | MAP_FIXED_NOREPLACE, descriptor, offset,
+               address);
   // Valgrind takes that flag for a hint, and follows none beyond the range in which it allocates.
   if (part.data() != address)
-    part = {size, protection, MAP_SHARED | MAP_FIXED, descriptor, offset, address};
-  if (protection != PROT_NONE) check_system_call(::mprotect(address, size, PROT_NONE), "mprotect");
+    part = {size, first_protection, MAP_SHARED | MAP_FIXED, descriptor, offset, address};
+  if (first_protection != protection)
+    check_system_call(::mprotect(address, size, protection), "mprotect");
+  exclude_from_fork(address, size);
   return part;
 }
-
-}  // namespace
 
 AddressSpace::AddressSpace(uint64_t base_address)
     : file_(create_memory_file("tidemark-worker", 0)),
@@ -52,9 +56,7 @@ void AddressSpace::reserve_pages(size_t end_page) {
   check_growth(size);
   try {
     extend_memory_file(file_.get(), offset + size);
-    exclude_from_fork(
-        view_parts_.emplace_back(map_view_part(file_.get(), offset, size, base_ + offset)).data(),
-        size);
+    view_parts_.push_back(map_file_part(file_.get(), offset, size, PROT_NONE, base_ + offset));
   } catch (const std::system_error& error) {
     throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
                       fmt::format("the shared address range at --base-address {} is occupied or "

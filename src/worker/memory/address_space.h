@@ -9,6 +9,11 @@
 
 namespace tidemark {
 
+// Maps a part of a memory file at `address`, which must be free. A forked child does not inherit
+// it. Throws std::system_error.
+Mapping map_file_part(int descriptor, size_t offset, size_t size, int protection,
+                      std::byte* address);
+
 // A sparse memory file that is mapped twice: for the application, with protections, and as an
 // always-writable alias through which pages are filled before they become accessible. A forked
 // child inherits neither mapping. Both grow with their use. The const functions are thread-safe.

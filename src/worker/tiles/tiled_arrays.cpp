@@ -20,6 +20,11 @@ size_t get_mapping_budget() {
                   kMinChunkCount * 2 * ChunkTable::kMaxRangeCount);
 }
 
+// An inaccessible gap follows each window.
+size_t get_address_range_size(const WindowLayout& layout) {
+  return layout.get_window_size() + kHugePageSize;
+}
+
 bool has_declared_number(const WindowLayout& layout, IndexRange bytes) {
   for (size_t offset = bytes.begin; offset < bytes.end; offset += sizeof(float)) {
     if (!layout.find_undeclared_byte({offset, offset + 1})) return true;
@@ -39,8 +44,8 @@ std::string describe_unchecked_operation(std::string_view circumstance) {
       circumstance);
 }
 
-std::byte* TiledArrays::get_base_address() const {
-  return reinterpret_cast<std::byte*>(worker_.get_settings().base_address);
+std::byte* TiledArrays::get_window_area() const {
+  return reinterpret_cast<std::byte*>(worker_.get_settings().base_address + kAddressSpaceSize);
 }
 
 const Tiling& TiledArrays::declare_tiling(const std::string& name, TileDeclaration declaration) {
@@ -98,25 +103,67 @@ void* TiledArrays::map_array(const std::string& name, const Tiling& tiling, Elem
     throw std::invalid_argument(fmt::format(
         "this rank has mapped \"{}\" with other flags or another order of indices", name));
   }
-  const size_t size = WindowMemory::get_address_range_size(layout.get_window_size());
-  if (size + kAddressSpaceSize / 8 > window_area_offset_) {
+  const size_t size = get_address_range_size(layout);
+  const std::optional<size_t> offset = find_free_offset(size);
+  if (!offset) {
     throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
                       fmt::format("the {} bytes of addresses of tiled array \"{}\" exceed the rest "
-                                  "of the shared address space; use TDM_COMPACT",
-                                  size, name));
+                                  "of the {} bytes for all tiled arrays; use TDM_COMPACT",
+                                  size, name, kAddressSpaceSize));
   }
   const size_t shift_page_count = windows_.size() % (kMaxShiftPageCount + 1);
-  const size_t location = (window_area_offset_ -= size) + shift_page_count * kPageSize;
-  const Window::Array array{name,     element,         region, get_base_address() + location,
-                            location, shift_page_count};
+  const size_t location = *offset + shift_page_count * kPageSize;
+  std::list<Window> created;
+  Window& window =
+      created.emplace_back(Window::Array{name, element, region, get_window_area() + location,
+                                         location, shift_page_count},
+                           layout);
+  if (!create_first_memory(window)) {
+    throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
+                      fmt::format("this rank's part of tiled array \"{}\", of up to {} bytes, "
+                                  "cannot be mapped three times; see ulimit -v, ulimit -f and "
+                                  "--base-address, or use TDM_COMPACT",
+                                  name, size));
+  }
+  windows_.splice(windows_.end(), created);
+  next_offset_ = *offset + size;
+  std::erase_if(poisoned_layouts_, [&](const auto& entry) {
+    return entry.first < next_offset_ && *offset < entry.first + entry.second->get_window_size();
+  });
   if (element.size_bytes == (element.kind == ElementKind::complex ? 2 : 1) * sizeof(double))
     poisoned_layouts_.emplace(location, &layout);
-  return windows_.emplace_back(array, layout).get_first_cell();
+  return window.get_first_cell();
+}
+
+std::optional<size_t> TiledArrays::find_free_offset(size_t size) const {
+  std::map<size_t, size_t> used_ranges{{kAddressSpaceSize, kAddressSpaceSize}};
+  for (const Window& window : windows_) {
+    const size_t begin = window.get_array().location / kHugePageSize * kHugePageSize;
+    used_ranges[begin] = begin + get_address_range_size(window.get_layout());
+  }
+  for (size_t offset : {next_offset_, size_t{0}}) {
+    for (const auto& [begin, end] : used_ranges) {
+      if (offset + size <= begin) return offset;
+      offset = std::max(offset, end);
+    }
+  }
+  return std::nullopt;
+}
+
+bool TiledArrays::create_first_memory(Window& window) {
+  // Another thread may be returning from a restore.
+  abandon_restored_memory();
+  try {
+    window.create_memory(get_file());
+  } catch (const std::system_error&) {
+    return worker_.log_decision("the addresses of a tiled array", false);
+  }
+  return worker_.log_decision("the addresses of a tiled array", true);
 }
 
 bool TiledArrays::is_in_window_area(const void* address) const {
-  const size_t offset = reinterpret_cast<uintptr_t>(address) - worker_.get_settings().base_address;
-  return offset >= window_area_offset_ && offset < kAddressSpaceSize;
+  return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(get_window_area()) <
+         kAddressSpaceSize;
 }
 
 Window* TiledArrays::find_window(const void* address) {
@@ -247,8 +294,8 @@ bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& c
   // If the processor does not report writes, only a thread's second fault at an address shows one.
   const std::pair fault(get_real_thread_id(), address);
   is_write |= std::exchange(last_fault_, fault) == fault;
-  if (!window->has_memory()) {
-    window->create_memory(get_file());
+  if (!window->has_memory()) window->create_memory(get_file());
+  if (window->record_access()) {
     // Each of these would otherwise cost several round trips, behind the job's first diffs.
     worker_.prefetch_pages(
         window->get_stored_array().list_small_parts(window->get_layout().get_tiling().rank));
@@ -316,7 +363,7 @@ void TiledArrays::revoke_access() {
 }
 
 std::string TiledArrays::describe_location(size_t location) {
-  const Window* source = find_window(get_base_address() + location);
+  const Window* source = find_window(get_window_area() + location);
   if (source == nullptr) return "a cell that is outside this rank's tile and halo";
   return source->describe_byte(location - source->get_array().location) +
          ", which is outside this rank's tile and halo";

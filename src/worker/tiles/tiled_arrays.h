@@ -42,7 +42,7 @@ class TiledArrays {
   void begin_synchronization(const char* function, bool has_invalid_operation);
   void end_synchronization();
 
-  // Windows are at the end of the shared address range, and regions at its start. It takes no lock.
+  // That area follows the regions' range; see kReservedAddressSize. It takes no lock.
   bool is_in_window_area(const void* address) const;
   // Returns false if `address` is in no window. Otherwise the thread repeats the access, perhaps as
   // a single step, after which it calls finish_step().
@@ -73,6 +73,10 @@ class TiledArrays {
   const WindowLayout& get_layout(const Tiling& tiling, size_t element_size);
   void abandon_restored_memory();
   WindowFile& get_file();
+  // Returns the offset of `size` bytes in the window area that no window uses.
+  std::optional<size_t> find_free_offset(size_t size) const;
+  // Returns false if the process has no addresses for it, or had none before a replay.
+  bool create_first_memory(Window& window);
   void revoke_access();
   void close_windows();
   void pack_windows();
@@ -85,7 +89,7 @@ class TiledArrays {
                   std::byte* buffer);
   std::byte* map_array_region(const std::string& name, const WindowLayout& layout,
                               ElementType element);
-  std::byte* get_base_address() const;
+  std::byte* get_window_area() const;
 
   Worker& worker_;
   // It precedes the worker's mutex.
@@ -94,10 +98,11 @@ class TiledArrays {
   std::map<std::pair<const Tiling*, size_t>, WindowLayout> layouts_;
   std::optional<WindowFile> file_;
   std::list<Window> windows_;
-  // By location, for each window of numbers with 8 bytes that has ever existed.
+  // By location, for each window of numbers with 8 bytes whose addresses no later one has.
   std::map<size_t, const WindowLayout*> poisoned_layouts_;
-  // The offset of the lowest window in the shared address range. Addresses are never reused.
-  std::atomic<size_t> window_area_offset_ = kAddressSpaceSize;
+  // The end of the newest window. The search for addresses begins there, so that stale pointers and
+  // poison stay recognizable for as long as possible.
+  size_t next_offset_ = 0;
   size_t filled_chunk_count_ = 0;
   // An upper bound of the kernel mappings of open chunks.
   size_t mapping_count_ = 0;

@@ -41,13 +41,18 @@ bool Window::is_page_written(size_t region_offset) const {
 }
 
 void Window::create_memory(WindowFile& file) {
-  memory_ = std::make_unique<WindowMemory>(file, array_.address - get_shift_size(),
-                                           layout_.get_window_size(), layout_.get_halo_size());
+  const PageRange extents =
+      chunks_.size() == 0
+          ? PageRange{0, kPagesPerExtent}
+          : PageRange{chunks_[0].get_hull().begin, chunks_[chunks_.size() - 1].get_hull().end};
+  memory_ = std::make_unique<WindowMemory>(file, array_.address - get_shift_size(), extents,
+                                           layout_.get_halo_size());
 }
 
 void Window::abandon_memory() {
   if (memory_ != nullptr) memory_->abandon_mappings();
   memory_.reset();
+  was_accessed_ = false;
   std::ranges::fill(states_, ChunkState{});
 }
 

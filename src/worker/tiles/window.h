@@ -28,7 +28,7 @@ class Window {
     std::byte* region = nullptr;
     // The start of the window, to which all offsets refer.
     std::byte* address = nullptr;
-    // The offset of `address` in the shared address range.
+    // The offset of `address` in the area of all windows.
     size_t location = 0;
     // The window's memory starts this many pages before `address`; see kMaxShiftPageCount.
     size_t shift_page_count = 0;
@@ -57,6 +57,8 @@ class Window {
   void create_memory(WindowFile& file);
   // For a restored process. The window must be closed.
   void abandon_memory();
+  // Returns whether this is the first call in this process.
+  bool record_access() { return !std::exchange(was_accessed_, true); }
 
   // Lets the program access the chunk `index`, and returns the number of new kernel mappings.
   // `checkpoint_count` is that of the worker. Requires create_memory() before.
@@ -123,6 +125,7 @@ class Window {
   std::unique_ptr<WindowMemory> memory_;
   std::vector<ChunkState> states_;
   std::vector<size_t> open_chunks_;
+  bool was_accessed_ = false;
 };
 
 }  // namespace tidemark

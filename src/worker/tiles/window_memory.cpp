@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/valgrind.h"
 #include "restart/system/raw_system_call.h"
+#include "worker/memory/address_space.h"
 #include "worker/memory/twin_store.h"
 
 namespace tidemark {
@@ -25,25 +27,29 @@ long call_or_throw(const char* name, long number, Arguments... arguments) {
 
 }  // namespace
 
-WindowMemory::WindowMemory(WindowFile& file, std::byte* address, size_t size, size_t twin_size)
-    : file_(file), file_offset_(file.size_bytes), size_(size) {
+WindowMemory::WindowMemory(WindowFile& file, std::byte* address, PageRange extents,
+                           size_t twin_size)
+    : file_(file),
+      address_(address),
+      extents_(extents),
+      file_offset_(file.size_bytes - extents.begin * kPageSize) {
   const int descriptor = file.descriptor.get();
-  check_file_size_limit(file_offset_ + size);
-  call_or_throw("ftruncate", SYS_ftruncate, descriptor, file_offset_ + size);
-  for (size_t index = 0; index < mappings_.size(); ++index, address += size + kHugePageSize) {
-    mappings_[index] = {size,       kProtections[index], MAP_SHARED | MAP_FIXED_NOREPLACE,
-                        descriptor, file_offset_,        address};
-    if (mappings_[index].data() != address)
-      throw std::system_error(EEXIST, std::generic_category(), "mapping a tiled array");
-    exclude_from_fork(address, size);
+  const size_t size = extents.size() * kPageSize;
+  check_file_size_limit(file.size_bytes + size);
+  call_or_throw("ftruncate", SYS_ftruncate, descriptor, file.size_bytes + size);
+  for (size_t index = 0; index < mappings_.size(); ++index) {
+    mappings_[index] =
+        map_file_part(descriptor, file.size_bytes, size, kProtections[index],
+                      get_mapping(static_cast<WindowAccess>(index)) + extents.begin * kPageSize);
   }
-  scratch_ = {size / kPageSize + twin_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS};
+  scratch_ = {extents.end + twin_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS};
   file.size_bytes += size;
 }
 
 WindowMemory::~WindowMemory() {
   if (scratch_.data() == nullptr) return;
-  punch_hole(file_.descriptor.get(), file_offset_, size_);
+  punch_hole(file_.descriptor.get(), file_offset_ + extents_.begin * kPageSize,
+             extents_.size() * kPageSize);
   file_.data_page_count -= data_page_count_;
 }
 
@@ -72,6 +78,8 @@ void WindowMemory::move_pages(PageRange extents, WindowAccess old_access,
 }
 
 bool WindowMemory::guard_gaps(PageRange extents, std::span<const PageRange> ranges) const {
+  // Memcheck would report each page fault at the addresses that move_pages() leaves unmapped.
+  if (is_under_valgrind()) return false;
   for (size_t index = 0; index <= ranges.size(); ++index) {
     const PageRange gap{index == 0 ? extents.begin : ranges[index - 1].end,
                         index == ranges.size() ? extents.end : ranges[index].begin};
@@ -89,7 +97,7 @@ bool WindowMemory::guard_gaps(PageRange extents, std::span<const PageRange> rang
 size_t WindowMemory::seek_page(size_t page, int whence) const {
   const long offset =
       call_kernel(SYS_lseek, file_.descriptor.get(), file_offset_ + page * kPageSize, whence);
-  if (offset == -ENXIO) return size_ / kPageSize;
+  if (offset == -ENXIO) return extents_.end;
   if (offset < 0)
     throw std::system_error(static_cast<int>(-offset), std::generic_category(), "lseek");
   return (offset - file_offset_) / kPageSize;
@@ -129,8 +137,10 @@ void WindowMemory::free_pages(PageRange pages) {
   const size_t offset = pages.begin * kPageSize;
   const size_t size = pages.size() * kPageSize;
   // move_pages() has left these addresses unmapped, where protect_pages() would fail.
-  remap_file(get_mapping(WindowAccess::none) + offset, size, PROT_NONE, file_.descriptor.get(),
-             file_offset_ + offset);
+  if (!is_under_valgrind()) {
+    remap_file(get_mapping(WindowAccess::none) + offset, size, PROT_NONE, file_.descriptor.get(),
+               file_offset_ + offset);
+  }
   punch_hole(file_.descriptor.get(), file_offset_ + offset, size);
   const std::span flags(scratch_.data() + pages.begin, pages.size());
   const size_t count = std::ranges::count(flags, std::byte{1});

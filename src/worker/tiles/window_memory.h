@@ -29,11 +29,9 @@ enum class WindowAccess : uint8_t { none, read, write };
 // throw std::system_error.
 class WindowMemory {
  public:
-  // The addresses that a window of `size` bytes needs. An inaccessible gap follows each mapping.
-  static size_t get_address_range_size(size_t size) { return 3 * (size + kHugePageSize); }
-
-  // `file` must outlive this object. `address` and `size` are multiples of kHugePageSize.
-  WindowMemory(WindowFile& file, std::byte* address, size_t size, size_t twin_size);
+  // `file` must outlive this object. `address` is a multiple of kHugePageSize. Only the aligned
+  // `extents` from there are mapped, and each alias follows at a distance of kAddressSpaceSize.
+  WindowMemory(WindowFile& file, std::byte* address, PageRange extents, size_t twin_size);
   WindowMemory(const WindowMemory&) = delete;
   ~WindowMemory();
 
@@ -45,7 +43,7 @@ class WindowMemory {
   // It lacks only the pages that move_pages() has given to the program for reading.
   const std::byte* get_read_only_alias() const { return get_mapping(WindowAccess::read); }
   // Private memory of `twin_size` bytes.
-  std::byte* get_twin() const { return scratch_.data() + size_ / kPageSize; }
+  std::byte* get_twin() const { return scratch_.data() + extents_.end; }
 
   // Changes the program's access, at a cost for each page.
   void protect_pages(PageRange pages, WindowAccess access) const;
@@ -69,14 +67,18 @@ class WindowMemory {
 
  private:
   // With WindowAccess::none, that of the program.
-  std::byte* get_mapping(WindowAccess access) const { return mappings_[to_index(access)].data(); }
+  std::byte* get_mapping(WindowAccess access) const {
+    return address_ + to_index(access) * kAddressSpaceSize;
+  }
   void add_data_page(size_t page);
   // The result of lseek() in pages of this window.
   size_t seek_page(size_t page, int whence) const;
 
   WindowFile& file_;
+  std::byte* address_;
+  PageRange extents_;
+  // That of `address_`, modulo 2^64.
   size_t file_offset_;
-  size_t size_;
   size_t data_page_count_ = 0;
   std::array<Mapping, 3> mappings_;
   // A flag per page that has data, and then the twin.
