@@ -38,6 +38,8 @@ SnapshotProcesses describe_processes(const OwnedDirectory& directory, const Mani
 // The coordinator has built `header` at the release, which precedes the ranks' cuts.
 void add_state_of_cuts(SnapshotHeader& header, const ImageSet& images) {
   std::map<BlockId, Region> regions;
+  for (const Region& region : std::exchange(header.regions, {}))
+    regions.emplace(region.first_block, region);
   for (const Region& region : images.new_regions) regions.emplace(region.first_block, region);
   for (const auto& [first_block, region] : regions) header.regions.push_back(region);
   merge_result(header.unverified_result, images.unverified_result);

@@ -49,6 +49,20 @@ TEST(Simulator, ProvisionalPagesKeepAllPromises) {
     EXPECT_GT(result.coverage[name], 0) << name;
 }
 
+TEST(Simulator, ReusedAddressesKeepAllPromises) {
+  for (const bool has_replays : {false, true}) {
+    SweepResult result = run_sweep({.seed_count = kSeedsPerTest,
+                                    .has_checkpoints = has_replays,
+                                    .has_replay_replication = has_replays,
+                                    .extensions = {.has_link_stalls = true,
+                                                   .has_array_programs = true,
+                                                   .has_first_touch_surveys = has_replays,
+                                                   .has_address_reuse = true}});
+    EXPECT_THAT(result.violations, IsEmpty());
+    EXPECT_GT(result.coverage["region: address reused"], 0);
+  }
+}
+
 TEST(Simulator, NoRankLeavesTheBarrierOfAStop) {
   SweepResult result = run_sweep({.seed_count = kSeedsPerTest,
                                   .has_conditions_and_snapshots = true,

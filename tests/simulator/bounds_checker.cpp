@@ -61,7 +61,9 @@ void BoundsChecker::check_freed_regions(const HomeMap& map, MemoryPageStore& sto
                                              to_index(node_), problem, to_index(block)));
   };
   for (const BlockId block : freed_regions_) {
-    if (map.find_region(block) != nullptr) report_block(block, "maps");
+    if (map.find_region(block) == nullptr) continue;
+    if (scenario_.options.min_reclaiming_offset != 0) report_block(block, "maps");
+    loop_.count_branch("region: address reused");
   }
   for (const BlockId block : store.list_blocks()) {
     if (map.find_region(block) == nullptr && store.has_contents(block)) {

@@ -70,6 +70,24 @@ bool SimulatedNode::return_missing_pages(WorkerProcess& worker, ReplayPoint poin
   return false;
 }
 
+void SimulatedNode::check_unwritten_bytes() {
+  for (const BlockId block : store_.list_blocks()) {
+    const Region* region = protocol_->get_home_map().find_region(block);
+    if (region == nullptr) continue;
+    const std::byte* stored = store_.get_block(Area::replica, block);
+    std::vector bytes(stored, stored + kBlockSize);
+    for (const Cell& cell : context_.scenario.program.cells) {
+      if (get_region_name(cell) == region->name &&
+          locate_cell(region->first_block, cell).block == block) {
+        std::fill_n(&bytes[cell.offset % kBlockSize], cell.size, std::byte{});
+      }
+    }
+    if (bytes == std::vector<std::byte>(kBlockSize)) continue;
+    loop_.report_violation("regions", fmt::format("block {} of {} has bytes outside its cells",
+                                                  to_index(block), region->name));
+  }
+}
+
 void SimulatedNode::write_part(uint64_t barrier_count, std::vector<PageSet> pages,
                                PageOrders /*orders*/) {
   if (context_.scenario.checks_stored_pages) {

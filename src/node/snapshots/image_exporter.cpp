@@ -19,8 +19,9 @@ std::string describe_image_options(const NodeOptions& options) {
 }
 
 void ImageExporter::begin_snapshot(uint64_t barrier_count, const UndoDirectory& journal) {
-  snapshot_ = std::make_shared<Snapshot>(
-      Snapshot{barrier_count, journal, protocol_.get_home_map().get_end_block()});
+  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count, journal});
+  for (const Region& region : protocol_.get_home_map().get_regions())
+    snapshot_->old_regions.insert(region.first_block);
   for (const RankStatus& status : protocol_.get_rank_statuses()) add_rank(status);
 }
 
@@ -52,7 +53,7 @@ void ImageExporter::record_reply(Rank rank, const WorkerReply& reply) {
   if (std::holds_alternative<Initialized>(reply))
     workers_.send_reply(rank, Granted{.is_interruption = true});
   if (const auto* mapped = std::get_if<RegionMapped>(&reply);
-      mapped != nullptr && mapped->first_block >= snapshot_->end_block) {
+      mapped != nullptr && !snapshot_->old_regions.contains(mapped->first_block)) {
     if (const Region* region = protocol_.get_home_map().find_region(mapped->first_block))
       snapshot_->new_regions.emplace(region->first_block, *region);
   }

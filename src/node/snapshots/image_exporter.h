@@ -60,8 +60,8 @@ class ImageExporter {
   struct Snapshot {
     uint64_t barrier_count = 0;
     UndoDirectory journal;
-    // That of the HomeMap at the release.
-    BlockId end_block{};
+    // The first blocks of the regions at the release.
+    std::set<BlockId> old_regions;
     std::map<Rank, Export> exports;
     ImageSet images;
     std::set<PathUse> path_uses;

@@ -70,8 +70,9 @@ class EpochState {
   const Endpoint<PlacementMessage> placement_endpoint_;
   FirstTouchSurvey first_touches_{placement_endpoint_, node_.home_map, replicator_, policy_};
   RegionDirectory regions_{placement_endpoint_, node_.home_map, replicator_, first_touches_};
-  Migration migration_{placement_endpoint_, node_.home_map, node_.replicas, replicator_,
-                       transfers_,          sequencer_,     coherence_,     policy_};
+  Migration migration_{placement_endpoint_, node_.home_map, node_.replicas,
+                       replicator_,         transfers_,     sequencer_,
+                       coherence_,          policy_,        first_touches_};
 
   const Endpoint<ReplayMessage> replay_endpoint_;
   LossToleranceSurvey loss_tolerance_{replay_endpoint_, node_.replicas, node_.tolerates_loss};

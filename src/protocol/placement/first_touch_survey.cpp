@@ -86,6 +86,14 @@ void FirstTouchSurvey::add_region(const Region& region) {
   if (!node_.tree.get_parent()) surveys_[page_count].regions.push_back(region.first_block);
 }
 
+void FirstTouchSurvey::end_surveys_of_freed_regions() {
+  const auto is_freed = [this](BlockId block) { return home_map_.find_region(block) == nullptr; };
+  for (auto entry = surveys_.begin(); entry != surveys_.end();) {
+    const auto& [page_count, survey] = *entry++;
+    if (std::ranges::any_of(survey.regions, is_freed)) place_regions(page_count);
+  }
+}
+
 std::optional<FirstTouch> FirstTouchSurvey::find_unplaced_page(Rank rank,
                                                                const FetchRequest& request) const {
   if (unplaced_regions_.empty()) return std::nullopt;
@@ -139,7 +147,8 @@ void FirstTouchSurvey::handle_message(NodeId /*source*/, const FirstTouch& touch
   const uint64_t page_count = region->second;
   const auto entry = surveys_.find(page_count);
   // Its placement is in the log.
-  if (entry == surveys_.end() || touch.region < entry->second.regions.front()) return;
+  if (entry == surveys_.end() || std::ranges::count(entry->second.regions, touch.region) == 0)
+    return;
   Survey& survey = entry->second;
   if (!survey.first_pages.try_emplace(touch.rank, touch.page).second) return;
   survey.patterns.push_back(touch.pattern);

@@ -30,6 +30,9 @@ class FirstTouchSurvey {
 
   // Every node calls this for each region that the epoch has created, before any use of it.
   void add_region(const Region& region);
+  // The root calls this before their addresses are reclaimed, so that no later placement names
+  // them.
+  void end_surveys_of_freed_regions();
   // Returns whether `request` has an unplaced region. It then calls `repeat_fetch` after the next
   // placement.
   bool delay_fetch(Rank rank, const FetchRequest& request, FetchHandler repeat_fetch);

@@ -32,10 +32,12 @@ struct MigrationPrepare {
   // Pages to combine, with their homes.
   std::vector<std::pair<ShardId, PageSet>> combined_pages;
   std::vector<Region> freed_regions;
+  // See HomeMap::get_retired_ranges().
+  bool reclaims_blocks = false;
   bool is_empty() const {
-    return moves.is_empty() && combined_pages.empty() && freed_regions.empty();
+    return moves.is_empty() && combined_pages.empty() && freed_regions.empty() && !reclaims_blocks;
   }
-  TIDEMARK_FIELDS(moves, combined_pages, freed_regions)
+  TIDEMARK_FIELDS(moves, combined_pages, freed_regions, reclaims_blocks)
 };
 
 struct MigrationPages {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coherence/coherence.h"
+#include "protocol/placement/first_touch_survey.h"
 #include "protocol/placement/writer_survey.h"
 #include "protocol/replication/transfer_queue.h"
 
@@ -14,7 +15,7 @@ class Migration final : public BarrierParticipant {
  public:
   Migration(const Endpoint<PlacementMessage>& node, HomeMap& home_map, ReplicaSet& replicas,
             ReplicatedLog& log, TransferQueue& transfers, Sequencer& sequencer,
-            Coherence& coherence, MigrationPolicy& policy)
+            Coherence& coherence, MigrationPolicy& policy, FirstTouchSurvey& first_touches)
       : node_(node),
         home_map_(home_map),
         replicas_(replicas),
@@ -23,6 +24,7 @@ class Migration final : public BarrierParticipant {
         sequencer_(sequencer),
         coherence_(coherence),
         policy_(policy),
+        first_touches_(first_touches),
         table_tree_(*node.configuration, node.self,
                     std::min(kTableTreeFanout,
                              node.options.get_tree_fanout(node.configuration->members.size()))),
@@ -67,7 +69,8 @@ class Migration final : public BarrierParticipant {
   void replicate_old_homes();
   void send_pages();
   void add_transfer(NodeId destination, Batch batch);
-  void free_region(const Region& region);
+  // Frees whatever this node has of `blocks`, which are in no region.
+  void free_blocks(BlockRange blocks);
 
   const Endpoint<PlacementMessage>& node_;
   HomeMap& home_map_;
@@ -77,6 +80,7 @@ class Migration final : public BarrierParticipant {
   Sequencer& sequencer_;
   Coherence& coherence_;
   MigrationPolicy& policy_;
+  FirstTouchSurvey& first_touches_;
   // Surveys go up this tree and plans down it. A table of column strips has 600 kB for each GB.
   const NodeTree table_tree_;
   WriterSurvey survey_;

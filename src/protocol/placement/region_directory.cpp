@@ -27,6 +27,10 @@ std::vector<uint64_t> find_reserved_sizes(const HomeMap& map, const RegionReques
   return sizes;
 }
 
+std::string describe_request(const RegionRequest& request) {
+  return fmt::format("region \"{}\" with size = {}", request.name, request.size);
+}
+
 }  // namespace
 
 void RegionDirectory::map_region(const MapRegionRequest& request, MapHandler on_mapped) {
@@ -68,33 +72,58 @@ void RegionDirectory::create_region(const RegionRequest& request) {
   const HomeMap& map = replicas_.get_replica(metadata).get_header().home_map;
   RegionReply reply{request, map.find_region(request.name)};
   if (!reply.region) {
-    reply.error_message = check_capacity(map, request);
-    if (reply.error_message.empty()) {
-      reply.region = Region{request.name, request.size, map.get_end_block(), request.array_type};
-      log_.append_entry(metadata, RegionEntry{*reply.region});
-    }
+    allocate_region(map, reply);
+    if (reply.region) log_.append_entry(metadata, RegionEntry{*reply.region});
   }
   log_.await_replication({metadata}, [this, reply] { handle_message(node_.self, reply); });
 }
 
-std::string RegionDirectory::check_capacity(const HomeMap& map,
-                                            const RegionRequest& request) const {
-  const std::string subject =
-      fmt::format("region \"{}\" with size = {}", request.name, request.size);
+BlockRange RegionDirectory::find_unused_range(const HomeMap& map, uint64_t size) const {
+  if (to_index(map.get_end_block()) * kBlockSize < node_.options.min_reclaiming_offset)
+    return {map.get_end_block(), BlockId{kBlockCount}};
+  std::multimap<BlockId, BlockId> used_ranges{{BlockId{kBlockCount}, BlockId{kBlockCount}}};
+  for (const Region& region : map.get_regions())
+    used_ranges.emplace(region.first_block, region.get_end_block());
+  // The metadata shard retires and reclaims blocks before the barrier's release, and the nodes at
+  // it.
+  for (const HomeMap* version : {&map, &std::as_const(home_map_)})
+    used_ranges.insert(version->get_retired_ranges().begin(), version->get_retired_ranges().end());
+  BlockRange largest;
+  BlockId block{};
+  for (const auto& [begin, end] : used_ranges) {
+    if (const BlockRange range{block, std::max(block, begin)}; range.size() > largest.size())
+      largest = range;
+    if (largest.size() * kBlockSize >= size) break;
+    block = std::max(block, end);
+  }
+  return largest;
+}
+
+void RegionDirectory::allocate_region(const HomeMap& map, RegionReply& reply) const {
+  const RegionRequest& request = reply.request;
   const std::vector<uint64_t> reserved_sizes =
       find_reserved_sizes(map, request, node_.configuration->get_worker_count());
+  uint64_t reserved_size = 0;
+  for (const uint64_t size : reserved_sizes)
+    reserved_size += to_index(Region{.size = size}.get_end_block()) * kBlockSize;
+  const BlockRange range =
+      find_unused_range(map, std::min<uint64_t>(request.size, kAddressSpaceSize) + reserved_size);
+  const uint64_t free_size = subtract_saturating(range.size() * kBlockSize, reserved_size);
   if (map.get_region_count() + reserved_sizes.size() >= kMaxRegionCount) {
-    return fmt::format("{} exceeds the limit of {} regions", subject, kMaxRegionCount);
+    reply.error_message = fmt::format("{} exceeds the limit of {} regions",
+                                      describe_request(request), kMaxRegionCount);
+  } else if (request.size > free_size) {
+    reply.error_message = fmt::format("{} exceeds the remaining shared address space of {} bytes",
+                                      describe_request(request), free_size);
+  } else {
+    reply.error_message = check_capacity(map, request);
   }
-  uint64_t free_size = kAddressSpaceSize - to_index(map.get_end_block()) * kBlockSize;
-  for (const uint64_t size : reserved_sizes) {
-    free_size =
-        subtract_saturating(free_size, to_index(Region{.size = size}.get_end_block()) * kBlockSize);
-  }
-  if (request.size > free_size) {
-    return fmt::format("{} exceeds the remaining shared address space of {} bytes", subject,
-                       free_size);
-  }
+  if (reply.error_message.empty())
+    reply.region = Region{request.name, request.size, range.begin, request.array_type};
+}
+
+std::string RegionDirectory::check_capacity(const HomeMap& map,
+                                            const RegionRequest& request) const {
   if (is_charged_by_use(request.name)) return "";
   const JobShape job = node_.get_job_shape(map.get_charged_page_count() * kPageSize + request.size);
   const uint64_t node_size = job.mapped_bytes * job.get_load().shard_count / job.worker_count;
@@ -105,7 +134,7 @@ std::string RegionDirectory::check_capacity(const HomeMap& map,
       "which "
       "exceeds the {} bytes that replicas may take of the memory limit of {} bytes "
       "(--memory-limit, or the cgroup or physical memory)",
-      subject, job.mapped_bytes, job.replica_count, node_size, job.node_count,
+      describe_request(request), job.mapped_bytes, job.replica_count, node_size, job.node_count,
       budget.get_max_replica_bytes(), budget.get_limit_bytes());
 }
 

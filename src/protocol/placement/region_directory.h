@@ -33,7 +33,11 @@ class RegionDirectory {
 
   void find_region(const RegionRequest& request, ReplyHandler on_reply);
   void create_region(const RegionRequest& request);
-  // Returns why the region does not fit, or an empty string.
+  // The first unused range with `size` bytes, or else the largest.
+  BlockRange find_unused_range(const HomeMap& map, uint64_t size) const;
+  // Sets the reply's region, or says why it does not fit.
+  void allocate_region(const HomeMap& map, RegionReply& reply) const;
+  // Returns why the replicas do not fit, or an empty string.
   std::string check_capacity(const HomeMap& map, const RegionRequest& request) const;
 
   const Endpoint<PlacementMessage>& node_;

@@ -62,6 +62,7 @@ std::vector<Region> HomeMap::get_regions() const {
 
 void HomeMap::add_region(const Region& region) {
   if (regions_.insert_or_assign(region.first_block, region).second) {
+    ++region_version_;
     total_page_count_ += region.get_page_count();
     if (!is_charged_by_use(region.name)) charged_page_count_ += region.get_page_count();
   }
@@ -70,7 +71,7 @@ void HomeMap::add_region(const Region& region) {
 }
 
 void HomeMap::place_regions(const RegionPlacement& placement) {
-  ++placement_count_;
+  ++region_version_;
   for (const BlockId first_block : placement.regions) {
     const auto region = regions_.find(first_block);
     if (region == regions_.end()) continue;
@@ -87,6 +88,15 @@ void HomeMap::remove_region(BlockId first_block) {
   total_page_count_ -= page_count;
   if (!is_charged_by_use(region.mapped().name)) charged_page_count_ -= page_count;
   moved_pages_.remove_blocks({first_block, region.mapped().get_end_block()});
+  retire_blocks({first_block, region.mapped().get_end_block()});
+}
+
+void HomeMap::retire_blocks(BlockRange blocks) {
+  if (const auto next = retired_ranges_.extract(blocks.end)) blocks.end = next.mapped();
+  const auto next = retired_ranges_.lower_bound(blocks.begin);
+  if (next != retired_ranges_.begin() && std::prev(next)->second == blocks.begin)
+    blocks.begin = std::prev(next)->first;
+  retired_ranges_[blocks.begin] = blocks.end;
 }
 
 BlockRange HomeMap::find_freed_range(BlockId block) const {
@@ -215,12 +225,13 @@ HomeMap HomeMap::create_update(uint64_t move_count) const {
   if (move_count != move_count_) return *this;
   HomeMap update(worker_count_);
   update.end_block_ = end_block_;
-  update.placement_count_ = placement_count_;
+  update.region_version_ = region_version_;
   update.move_count_ = move_count_;
   update.total_page_count_ = total_page_count_;
   update.charged_page_count_ = charged_page_count_;
   update.regions_ = regions_;
   update.region_blocks_ = region_blocks_;
+  update.retired_ranges_ = retired_ranges_;
   return update;
 }
 

@@ -69,13 +69,15 @@ class HomeMap {
   // The region that contains `block`, or null.
   const Region* find_region(BlockId block) const;
   std::vector<Region> get_regions() const;
-  // Where the next region starts. Addresses are not reused, so a late diff cannot reach another
-  // one.
+  // No region has ever had this block or a later one.
   BlockId get_end_block() const { return end_block_; }
   // It grows with each creation and placement of regions.
-  uint64_t get_region_version() const { return to_index(end_block_) + placement_count_; }
+  uint64_t get_region_version() const { return region_version_; }
   // The longest range of freed addresses that contains `block`, which is in a freed region.
   BlockRange find_freed_range(BlockId block) const;
+  // The addresses of a freed region are *retired* until the next barrier or a later one reclaims
+  // them, because workers, logs and late messages may still name them. Maps begins to ends.
+  const std::map<BlockId, BlockId>& get_retired_ranges() const { return retired_ranges_; }
   uint64_t get_total_page_count() const { return total_page_count_; }
   // The same without the regions for which is_charged_by_use() holds.
   uint64_t get_charged_page_count() const { return charged_page_count_; }
@@ -97,8 +99,10 @@ class HomeMap {
   std::vector<MovedPageCounts> count_moved_pages() const;
 
   void add_region(const Region& region);
-  // No later region begins below `end_block`.
   void reserve_blocks(BlockId end_block) { end_block_ = std::max(end_block_, end_block); }
+  // Requires that no retired range overlaps `blocks`, unless it is equal.
+  void retire_blocks(BlockRange blocks);
+  void reclaim_retired_blocks() { retired_ranges_.clear(); }
   void place_regions(const RegionPlacement& placement);
   void remove_region(BlockId first_block);
   void move_homes(const HomeTable& moves);
@@ -109,8 +113,8 @@ class HomeMap {
   HomeMap create_update(uint64_t move_count) const;
   void apply_update(HomeMap update);
 
-  TIDEMARK_FIELDS(worker_count_, end_block_, placement_count_, move_count_, total_page_count_,
-                  charged_page_count_, regions_, region_blocks_, moved_pages_)
+  TIDEMARK_FIELDS(worker_count_, end_block_, region_version_, move_count_, total_page_count_,
+                  charged_page_count_, regions_, region_blocks_, retired_ranges_, moved_pages_)
 
  private:
   struct Run {
@@ -123,7 +127,7 @@ class HomeMap {
 
   uint32_t worker_count_ = 1;
   BlockId end_block_{};
-  uint64_t placement_count_ = 0;
+  uint64_t region_version_ = 0;
   uint64_t move_count_ = 0;
   uint64_t total_page_count_ = 0;
   uint64_t charged_page_count_ = 0;
@@ -131,6 +135,7 @@ class HomeMap {
   std::map<BlockId, Region> regions_;
   // The first block of each region, by name.
   std::map<std::string, BlockId> region_blocks_;
+  std::map<BlockId, BlockId> retired_ranges_;
   HomeTable moved_pages_;
 };
 
