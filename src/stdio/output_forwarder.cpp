@@ -1,9 +1,10 @@
 #include "stdio/output_forwarder.h"
 
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/stat.h>
 
-#include <asio/posix/stream_descriptor.hpp>
+#include <array>
 #include <asio/post.hpp>
 #include <climits>
 
@@ -63,17 +64,8 @@ bool is_sole_output_writer() {
 
 // The number of the pipe's descriptor identifies the source to its LineMerger.
 struct OutputForwarder::Source {
-  Source(asio::io_context& io_context, std::shared_ptr<OutputPipe> output_pipe,
-         uint32_t process_incarnation)
-      : pipe(std::move(output_pipe)),
-        incarnation(process_incarnation),
-        waiter(io_context, pipe->get_poll_descriptor()) {}
-  Source(const Source&) = delete;
-  ~Source() { waiter.release(); }
-
   std::shared_ptr<OutputPipe> pipe;
-  uint32_t incarnation;
-  asio::posix::stream_descriptor waiter;
+  uint32_t incarnation = 0;
 };
 
 OutputForwarder::OutputForwarder(Options options, DeliveryTracker& deliveries)
@@ -82,7 +74,11 @@ OutputForwarder::OutputForwarder(Options options, DeliveryTracker& deliveries)
                {STDERR_FILENO, StreamMerger(options.is_interactive)}},
       deliveries_(deliveries),
       options_(std::move(options)),
-      thread_([this] { io_context_.run(); }) {}
+      pipe_events_(io_context_, check_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      thread_([this] {
+        await_output();
+        io_context_.run();
+      }) {}
 
 OutputForwarder::~OutputForwarder() { finish_output(/*has_successors=*/false); }
 
@@ -120,8 +116,8 @@ void OutputForwarder::print_text(int target, std::string_view text) {
 void OutputForwarder::add_pipe(std::shared_ptr<OutputPipe> pipe, uint32_t incarnation) {
   asio::post(io_context_, [this, pipe = std::move(pipe), incarnation] {
     mergers_.at(pipe->get_target()).set_stream_suspended(pipe->get_stream(), false);
-    sources_.emplace_front(io_context_, pipe, incarnation);
-    await_output(sources_.begin());
+    sources_.push_front({pipe, incarnation});
+    pipe->start_watching(pipe_events_.native_handle(), &sources_.front());
   });
 }
 
@@ -156,16 +152,31 @@ void OutputForwarder::suspend_stream(const StreamId& stream) {
              [this, stream] { mergers_.at(stream.target).set_stream_suspended(stream, true); });
 }
 
-void OutputForwarder::await_output(std::list<Source>::iterator source) {
-  source->waiter.async_wait(asio::posix::descriptor_base::wait_read,
-                            [this, source](std::error_code) {
-                              if (forward_text(*source) != 0) {
-                                schedule_flush();
-                                return await_output(source);
-                              }
-                              finish_line(*source);
-                              sources_.erase(source);
-                            });
+void OutputForwarder::await_output() {
+  pipe_events_.async_wait(asio::posix::descriptor_base::wait_read, [this](std::error_code) {
+    forward_ready_sources();
+    await_output();
+  });
+}
+
+void OutputForwarder::forward_ready_sources() {
+  std::array<epoll_event, 16> events;
+  const int count = ::epoll_wait(pipe_events_.native_handle(), events.data(), events.size(), 0);
+  // Each source has two descriptors.
+  std::vector<Source*> ready_sources;
+  for (int index = 0; index < count; ++index) {
+    auto* const source = static_cast<Source*>(events.at(index).data.ptr);
+    if (std::ranges::count(ready_sources, source) == 0) ready_sources.push_back(source);
+  }
+  for (Source* source : ready_sources) {
+    if (forward_text(*source) != 0) {
+      schedule_flush();
+      continue;
+    }
+    finish_line(*source);
+    source->pipe->stop_watching();
+    sources_.remove_if([source](const Source& other) { return &other == source; });
+  }
 }
 
 ssize_t OutputForwarder::forward_text(Source& source) {

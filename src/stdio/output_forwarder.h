@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
 #include <atomic>
 #include <list>
@@ -84,7 +85,8 @@ class OutputForwarder {
  private:
   struct Source;
 
-  void await_output(std::list<Source>::iterator source);
+  void await_output();
+  void forward_ready_sources();
   // Returns the result of one read().
   ssize_t forward_text(Source& source);
   void store_piece(const Source& source, const OutputPipe::Piece& piece);
@@ -107,6 +109,8 @@ class OutputForwarder {
   std::map<StreamId, uint32_t> stored_incarnations_;
   // The streams that this node has printed, and that have not finished.
   std::set<StreamId> open_streams_;
+  // An epoll instance with the pipes of all sources.
+  asio::posix::stream_descriptor pipe_events_;
   std::list<Source> sources_;
   asio::steady_timer flush_timer_{io_context_};
   bool is_flush_scheduled_ = false;

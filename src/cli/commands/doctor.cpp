@@ -16,6 +16,7 @@
 #include "diagnosis/link_survey.h"
 #include "membership/planning/placed_load.h"
 #include "node/memory/memory_controller.h"
+#include "node/runtime/descriptor_budget.h"
 
 namespace tidemark {
 namespace {
@@ -191,6 +192,8 @@ json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
   const MemoryBudget budget(memory_limit_bytes);
   const JobShape shape = get_memory_shape(job, node);
   check_resource_limits(shape, errors, warnings);
+  if (std::string shortage = describe_descriptor_shortage(shape); !shortage.empty())
+    warnings.push_back(std::move(shortage));
   if (const RecoveryForecast forecast = budget.forecast_recovery(shape);
       !forecast.description.empty()) {
     (forecast.is_exceeded_without_diffs ? errors : warnings).push_back(forecast.description);

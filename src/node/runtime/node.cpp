@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "node/runtime/descriptor_budget.h"
 #include "node/runtime/node_runtime.h"
 #include "transport/address_prefetcher.h"
 
@@ -17,6 +18,16 @@ void mark_unfenced_ranks(const NodeRuntime& runtime, std::optional<UnverifiedRes
     spdlog::error("{}", describe_result(result));
     if (!mark) mark = result;
   }
+}
+
+// Each host has its own limit, so its first node checks it.
+void warn_of_descriptor_shortage(const NodeOptions& options) {
+  const std::vector<uint32_t>& hosts = options.layout.host_indices;
+  const auto own_host = hosts.begin() + to_index(options.node);
+  if (std::ranges::find(hosts, *own_host) != own_host) return;
+  const std::string warning =
+      describe_descriptor_shortage(get_initial_shape(options.layout, /*has_snapshots=*/false));
+  if (!warning.empty()) spdlog::warn("{}", warning);
 }
 
 NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& listener,
@@ -78,6 +89,7 @@ TransportOptions build_transport_options(const NodeOptions& options, uint64_t in
 NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
                     const std::shared_ptr<MembershipStore>& store) {
   std::signal(SIGPIPE, SIG_IGN);
+  warn_of_descriptor_shortage(options);
   DeliveryTracker own_deliveries;
   std::optional<OutputFiles> files;
   if (!options.output_directory.empty()) {

@@ -1,0 +1,37 @@
+#include "node/runtime/descriptor_budget.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include "transport/transport.h"
+
+namespace tidemark {
+namespace {
+
+// Event loops, listeners, locks and the node's own files.
+constexpr uint64_t kFixedCount = 64;
+// Two sockets, four pipes, the staging arena and the view.
+constexpr uint64_t kCountPerRank = 8;
+// The image and the input log of the selected checkpoint, and of a pending one.
+constexpr uint64_t kCountPerShard = 4;
+// Two control connections, and two bulk streams in each direction.
+constexpr uint64_t kCountPerPeer = 6;
+
+}  // namespace
+
+std::string describe_descriptor_shortage(const JobShape& job) {
+  rlimit limit{};
+  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  const ShardLoad load = job.get_load_after_failure();
+  const uint64_t count = kFixedCount + kCountPerRank * load.rank_count +
+                         kCountPerShard * load.shard_count +
+                         std::min<uint64_t>(kCountPerPeer * (job.node_count - 1),
+                                            TransportOptions{}.max_connection_count);
+  if (count <= limit.rlim_cur) return "";
+  return fmt::format(
+      "the job may not survive the failure of one machine: a node then runs {} workers and needs "
+      "up to {} open files, but ulimit -Hn is {}; raise it, or use more nodes",
+      load.rank_count, count, limit.rlim_cur);
+}
+
+}  // namespace tidemark
