@@ -1,8 +1,8 @@
-# Eight broadcasts of 1 MiB exceed a commit's 8 MiB
+# Eight broadcasts of 1 MiB were refused
 
-Finding: `eight_full_broadcasts_are_refused`, by the tester of the clients and connectors (a model). It is open.
+Finding: `eight_full_broadcasts_are_refused`, by the tester of the clients and connectors (a model).
 
-- **Symptom.** The eighth broadcast of `TDM_MAX_SLOT_SIZE` fails with "more than TDM_MAX_CONTRIBUTION_SIZE".
-- **Cause, from reading.** `tdm_broadcast_bytes` adds a word with the size, which `Worker::contribute_value` counts
-  against the limit.
-- **Fix.** None was tried. The finding's `FINDING.md` has a proposal.
+- **Symptom.** A commit with exactly `TDM_MAX_CONTRIBUTION_SIZE` of broadcasts ended the job.
+- **Cause.** The limit counted the word with each broadcast's size, and its padding.
+- **Fix.** It counts the program's bytes.
+- **Test.** The script.

@@ -1,9 +1,8 @@
-# Array reductions are outside the memory budget
+# Array sums made a node use four times its memory limit
 
-Finding: `reductions_exceed_memory_limit`, by the tester of stress and limits (a model). It is open.
+Finding: `reductions_exceed_memory_limit`, by the tester of stress and limits (a model).
 
-- **Symptom.** Four ranks per node each sum 4 MiB per step. The node's process takes 962 MiB under a limit of 256 MiB,
-  and its warning blames the program.
-- **Cause, from reading.** Each element is an `ExactSum` of about 100 bytes. Every primary and backup shard keeps those
-  of up to three barriers, and no account has them.
-- **Fix.** None was tried. The finding's `FINDING.md` has a proposal.
+- **Symptom.** With sums of 4 MiB per step and `--memory-limit 256M`, a node's process took 962 MiB.
+- **Cause.** Each element had its own vector of digits, and requests, log entries, records and messages each copied all of them.
+- **Fix.** [Flat, shared arrays and a bound](../decisions/large-messages.md#reductions). The same node takes 157 MiB.
+- **Tests.** The script, `excess_reductions_are_an_error`, and `Reductions.SumsOfSimilarTermsTakeAtMostThreeWords`.

@@ -1,8 +1,8 @@
-# Memcheck reports correct accesses to a tiled array
+# Memcheck reported correct accesses to a tiled array
 
-Finding: `valgrind_reports_tiled_accesses`, by the tester of the clients and connectors (a model). It is open.
+Finding: `valgrind_reports_tiled_accesses`, by the tester of the clients and connectors (a model).
 
-- **Symptom.** An access to a declared cell that opens a chunk gives "Invalid read of size 8".
-- **Cause, from reading.** A window is inaccessible from its creation on. `map_view_part` avoids that state for regions,
-  but `WindowMemory` does not.
-- **Fix.** None was tried. The finding's `FINDING.md` has a proposal.
+- **Symptom.** An access to a declared cell that opened a chunk gave "Invalid read of size 8".
+- **Cause.** A window was unmapped before its first access, and inaccessible from its creation on.
+- **Fix.** The call creates it with `map_file_part`, like a region's view. Under valgrind its chunks open by `mprotect`, never by `mremap`.
+- **Test.** The script.

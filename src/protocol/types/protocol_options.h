@@ -54,7 +54,7 @@ struct ProtocolOptions {
   uint64_t min_surveyed_part_page_count = 1024;
   unsigned max_part_imbalance = 4;
   // Once the regions have reached this offset, barriers reclaim freed addresses for later ones.
-  uint64_t min_reclaiming_offset = uint64_t{512} << 30;
+  uint64_t min_reclaiming_offset = uint64_t{256} << 30;
   // See WorkerSettings. Without it, the regions of a snapshot lose their row sizes.
   bool has_page_orders = false;
   // A changing page that this many nodes cache becomes a combined page (see CombinedPages).

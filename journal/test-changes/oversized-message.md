@@ -1,0 +1,5 @@
+# A message above 256 MiB is delivered
+
+`DeliveryTest.OversizedMessageIsRefused` required the exception that ended nodes in `large_barrier_result_ends_nodes`.
+`MessageOfAnySizeArrivesOnEachLane` sends a message of that size on both lanes, compares its bytes, and keeps the checks of the backlog.
+`FrameTest.InvalidHeadersFailBeforeAnyPayloadArrives` now uses the lower limit of one frame, and the next unknown kind.
