@@ -1,5 +1,6 @@
 #include "restart/system/library_thread.h"
 
+#include <dlfcn.h>
 #include <pthread.h>
 #include <sys/prctl.h>
 
@@ -44,6 +45,17 @@ Registry& get_registry() {
   return *registry;
 }
 
+// The C library calls exit() when its count of threads reaches 0, as after pthread_exit() in main.
+// The library's threads never end, so they must not count. glibc exports the count from 2.34.
+void add_to_thread_count(int difference) {
+  static int* const count = [] {
+    void* const address = ::dlvsym(RTLD_DEFAULT, "__nptl_nthreads", "GLIBC_PRIVATE");
+    if (address == nullptr) ::dlerror();
+    return static_cast<int*>(address);
+  }();
+  if (count != nullptr) std::atomic_ref(*count) += difference;
+}
+
 void* run_thread(void* argument) {
   auto* const state = static_cast<State*>(argument);
   has_library_role = true;
@@ -52,6 +64,7 @@ void* run_thread(void* argument) {
   state->thread_id = get_real_thread_id();
   state->thread_id.notify_one();
   state->function(state->stop_token);
+  add_to_thread_count(1);
   return nullptr;
 }
 
@@ -79,6 +92,7 @@ LibraryThread::LibraryThread(const char* name,
   for (const int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGSYS}) ::sigdelset(&signals, signal);
   ::pthread_sigmask(SIG_SETMASK, &signals, &previous_signals);
   const int error = ::pthread_create(&state->handle, nullptr, run_thread, state.get());
+  if (error == 0) add_to_thread_count(-1);
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   if (error != 0) throw std::system_error(error, std::generic_category(), "pthread_create");
   state->thread_id.wait(0);
