@@ -43,7 +43,7 @@ std::atomic<bool> has_examined_operation = false;
 // The library has masked the exception until the thread's next single step.
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool is_stepping_operation = false;
 
-// libgfortran is raising an examined exception again.
+// The thread raises an exception that it has examined, or that has no operation.
 [[gnu::tls_model("initial-exec")]] constinit thread_local bool is_restoring_flag = false;
 
 // Whether a trap has shown the operation behind the calling thread's FE_INVALID, if that is set.
@@ -69,6 +69,23 @@ std::atomic<bool> has_program_trap = false;
 int wrap_feenableexcept(int exceptions) {
   if ((exceptions & FE_INVALID) != 0) has_program_trap = true;
   return ::feenableexcept(exceptions);
+}
+
+// The program has seen a flag that no examined operation explains, and may raise it again.
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool has_read_unexamined_flag = false;
+
+int wrap_fetestexcept(int exceptions) {
+  const int flags = ::fetestexcept(exceptions);
+  if ((flags & FE_INVALID) != 0 && !is_flag_examined()) has_read_unexamined_flag = true;
+  return flags;
+}
+
+// NumPy calls it for a domain error, after a comparison that traps for an undeclared cell.
+int wrap_feraiseexcept(int exceptions) {
+  is_restoring_flag = !has_read_unexamined_flag;
+  const int result = ::feraiseexcept(exceptions);
+  is_restoring_flag = false;
+  return result;
 }
 
 void (*set_halting_mode)(const int32_t* flag, const int32_t* is_halting) = nullptr;
@@ -110,6 +127,8 @@ void redirect_optional_function(const char* name, Function*& original, Function*
 
 void redirect_trap_functions() {
   redirect_functions({{"feenableexcept", wrap_feenableexcept},
+                      {"fetestexcept", wrap_fetestexcept},
+                      {"feraiseexcept", wrap_feraiseexcept},
                       {"pthread_sigmask", wrap_pthread_sigmask},
                       {"sigprocmask", wrap_sigprocmask}});
   redirect_optional_function("__ieee_exceptions_MOD_ieee_set_halting_mode", set_halting_mode,
@@ -118,8 +137,8 @@ void redirect_trap_functions() {
                              wrap_procedure_exit);
 }
 
-// feraiseexcept() divides a cleared register by itself. It passes on an exception whose operands
-// are gone, as feupdateenv() and ilogb() do.
+// The C library divides a cleared register by itself to pass on an exception whose operands are
+// gone, as in feupdateenv() and ilogb().
 bool is_deliberate_exception(const ucontext_t& context) {
   const auto* code = reinterpret_cast<const uint8_t*>(context.uc_mcontext.gregs[REG_RIP]);
   const Encoding encoding = decode_opcode(code);
