@@ -17,4 +17,5 @@ fails, the rank is reported as unprotected.
 **Compared with the manual of 0.2.0.** Files "Open again at the same offsets", with no limit on their paths. At first only the
 working directory was searched. The reviewer of changed tests (a model) showed that regression in `long_file_path_loses_rank`.
 
-The open finding `unlinked_long_path_unprotects_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.
+`unlinked_long_path_unprotects_rank`, by the auditor of the known issues (a model), showed that the path from `/proc/self/maps` was refused for
+an unlinked file, because it could not be opened. No restore opens it, so it is now accepted.

@@ -26,4 +26,5 @@ regression in `own_seccomp_filter_loses_rank`.
 
 The open finding `restart_resets_memory_attributes` shows a remaining case. The auditor of the known issues, a model, wrote it.
 
-The open finding `thread_seccomp_filter_unprotects_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.
+`thread_seccomp_filter_unprotects_rank`, by the auditor of the known issues (a model), showed that a second thread's filter ended the protection for
+good. It now does so only while a thread has more filters than the initial one, or if that one has installed any after `tdm_init_worker`.

@@ -45,7 +45,9 @@ std::string read_mapping_path(int descriptor) {
   const size_t begin = mappings.find('/', mappings.find(fmt::format("\n{:x}-", address)));
   if (begin == std::string::npos) return "";
   const std::string path = mappings.substr(begin, mappings.find('\n', begin) - begin);
-  // The kernel escapes newlines, and appends a suffix for an unlinked file.
+  // No restore opens the path of an unlinked file. In any other the kernel may have escaped
+  // newlines.
+  if (status.st_nlink == 0) return path;
   const long handle = open_long_path(path, O_CLOEXEC);
   const FileIdentity identity =
       get_identity(get_descriptor_status(static_cast<int>(handle)).status);

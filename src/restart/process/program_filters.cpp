@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -37,6 +38,8 @@ class ProgramFilters final : public ProcessResource {
 
  private:
   void install_filters(size_t begin_index, size_t end_index);
+  // Whether no thread has a filter that follows the call filter. It is false before Linux 5.9.
+  bool has_only_shared_filters() const;
 
   // Those of the initial thread, in their order.
   std::vector<ProgramFilter>* filters_ = nullptr;
@@ -46,6 +49,8 @@ class ProgramFilters final : public ProcessResource {
   size_t shared_filter_count_ = 0;
   unsigned long inherited_filter_count_ = 0;
   std::atomic<bool> has_unrestorable_filter_ = false;
+  // Another thread has installed one, which ends with that thread and those that it has started.
+  std::atomic<bool> has_thread_filter_ = false;
 };
 
 constinit ProgramFilters program_filters;
@@ -137,10 +142,12 @@ void ProgramFilters::record_filter(long number, const SystemCallArguments& argum
       static_cast<unsigned>(is_prctl ? 0 : arguments[1] & ~SECCOMP_FILTER_FLAG_TSYNC);
   const bool has_code = is_prctl ? arguments[1] == SECCOMP_MODE_FILTER
                                  : static_cast<unsigned>(arguments[0]) == SECCOMP_SET_MODE_FILTER;
-  if (!has_code || (flags & ~kRestorableFlags) != 0 ||
-      get_real_thread_id() != get_real_process_id()) {
+  const bool is_restorable = has_code && (flags & ~kRestorableFlags) == 0;
+  const bool is_synchronized = !is_prctl && (arguments[1] & SECCOMP_FILTER_FLAG_TSYNC) != 0;
+  if (!is_restorable || get_real_thread_id() != get_real_process_id()) {
     // count_setup_filters() finds an earlier one that has reached the initial thread.
-    if (log_state.process_id != 0) has_unrestorable_filter_ = true;
+    if (log_state.process_id == 0) return;
+    (is_restorable && !is_synchronized ? has_thread_filter_ : has_unrestorable_filter_) = true;
     return;
   }
   // With SECCOMP_FILTER_FLAG_TSYNC, a positive `result` is the thread that has made the call fail.
@@ -166,10 +173,19 @@ void ProgramFilters::count_setup_filters() {
   if (count_seccomp_filters() != expected_count) has_unrestorable_filter_ = true;
 }
 
+bool ProgramFilters::has_only_shared_filters() const {
+  const size_t count = count_thread_filters(get_real_thread_id());
+  const auto has_equal_count = [count](int id) { return count_thread_filters(id) == count; };
+  return count != 0 && (filters_ == nullptr || filters_->size() == setup_filter_count_) &&
+         std::ranges::all_of(list_suspended_thread_ids(), has_equal_count);
+}
+
 std::optional<std::string> ProgramFilters::save_state() {
   constexpr const char* kReason =
       "the program has installed a seccomp filter that a restart cannot install again";
   if (has_unrestorable_filter_) return kReason;
+  // The filters of such a thread are no prefix of the initial thread's.
+  if (has_thread_filter_ && !has_only_shared_filters()) return kReason;
   if (filters_ == nullptr) return std::nullopt;
   // Each other thread has the filters up to its creation, or up to the last synchronized one.
   const size_t own_filter_count = count_thread_filters(get_real_thread_id());
