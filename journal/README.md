@@ -72,6 +72,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [call-log](decisions/call-log.md) | Output that happens once, and enforced determinism |
 | | [checkpoint-transfer](decisions/checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
 | | [deterministic-openmp](decisions/deterministic-openmp.md) | Parallel regions that a replay may pass, and their audits |
+| | [interval-checkpoints](decisions/interval-checkpoints.md) | A checkpoint before an output that follows an event |
 | | [commit-checkpoints](decisions/commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
 | | [checkpoint-costs](decisions/checkpoint-costs.md) | Finding the changed pages of a commit checkpoint, and the semaphore of Numba |
 | | [shared-chunks](decisions/shared-chunks.md) | Storing and sending the libraries of all checkpoints once per node |

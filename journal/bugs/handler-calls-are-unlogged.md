@@ -13,4 +13,4 @@ Found by reading, and reproduced by the fixer of signals (a model).
   if the restored timer expires before the replay reaches its record ([since fixed](early-alarm-loses-rank.md)).
   So does [a backtrace](handler-backtrace-loses-rank.md).
 - **Test.** `handler_writes_inside_synchronization`. It does not reach an allocation.
-- **Open.** `output_after_signal_outside_wait`.
+- **Later.** `output_after_signal_outside_wait` needed [a checkpoint before the output](output-after-event.md).

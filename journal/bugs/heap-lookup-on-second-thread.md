@@ -9,4 +9,4 @@ Finding: `heap_lookup_on_second_thread_unprotects`, by a tester of fixes (a mode
 - **Fix.** Only the initial thread's lookups enter the call log. The log of pages repeats the others up to the last commit.
 - **Remaining.** After the last commit, a second thread's claims can still get other addresses in a replay.
 
-The open finding `thread_heap_claims_change_addresses` shows a remaining case. The auditor of the known issues, a model, wrote it.
+`thread_heap_claims_change_addresses` showed a remaining case, which [a checkpoint before the output](output-after-event.md) has fixed. The auditor of the known issues, a model, wrote it.

@@ -29,4 +29,4 @@ The same testers, and the fixers by reading (models), found these.
 **Cost.** A signal that kills a wrapper is lost, and more than eight in a row end the job. A one-shot timer that expires again after a checkpoint, while its
 signal is blocked, queues a second real-time signal instead of an overrun.
 
-**Open.** `output_after_signal_outside_wait`; its `FINDING.md` says why. Periodic timers: [their own entry](periodic-timer-hides-queued-signals.md).
+**Later.** `output_after_signal_outside_wait` needed [a checkpoint before the output](output-after-event.md). Periodic timers: [their own entry](periodic-timer-hides-queued-signals.md).

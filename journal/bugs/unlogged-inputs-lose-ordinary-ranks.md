@@ -12,5 +12,5 @@ Findings: `thread_examines_changed_directory`, `mapped_host_input_loses_printing
   inputs. An interval may have 8,192 paths instead of 256.
 - **Cost.** Not measured: each output reads a listed directory again if that has changed in the last 3 s, the first one hashes a host's own inputs, and
   each such change logs up to 16 MiB. A replay's thread can see a directory's later times, mode and link count.
-- **Open.** `append_to_mapped_file_loses_rank`. A copy would not show the change, and the file itself shows it too early.
+- **Later.** `append_to_mapped_file_loses_rank` needed [a checkpoint before the output](output-after-event.md).
 - **Test.** The findings' scripts.

@@ -69,8 +69,10 @@ void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::ti
     timeline.durations[to_index(Phase::tracking)] += tracking;
   } else if (const auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
     record_checkpoint(rank, timeline, *checkpoint, now);
-  } else if (std::holds_alternative<OutputRequest>(request) ||
-             std::holds_alternative<CommitAuditRequest>(request) ||
+  } else if (const auto* output = std::get_if<OutputRequest>(&request);
+             output != nullptr && output->selects_checkpoint) {
+    timeline.awaits_commit = false;
+  } else if (output != nullptr || std::holds_alternative<CommitAuditRequest>(request) ||
              std::holds_alternative<FileLockRequest>(request)) {
     enter_phase(rank, timeline, Phase::replication, now);
   } else if (const auto* acquire = std::get_if<AcquireRequest>(&request)) {

@@ -113,6 +113,7 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
                              "checkpoint: input log copied",
                              "checkpoint: part of a commit",
                              "checkpoint: unprotected worker",
+                             "replay: from an interval checkpoint",
                              "replay: holds a lock",
                              "replay: claims a reserved lock",
                              "replay: failed",

@@ -38,6 +38,8 @@ std::optional<ReplayPoint> MemoryReplayHost::replay_rank(const ReplayPlan& plan,
 
 ReplayOutcome MemoryReplayHost::read_replayed_pages(ReplayPoint point,
                                                     const std::vector<PageSet>& pages) const {
+  if (point.is_inside_interval && !pages.empty())
+    loop_.report_violation("P1", "an interval checkpoint must return pages, but has none");
   return read_pages(states_.at(point.state_index), pages);
 }
 

@@ -12,14 +12,15 @@ enum RecordKind : uint8_t {
   kTrialCommit,
   kRestart,
   kCheckpoint,
-  kCommitCheckpoint
+  kCommitCheckpoint,
+  kIntervalCheckpoint
 };
 
 // `size` includes this header and a filler that follows from `id`.
 struct Record {
   uint64_t kind = kInput;
   uint64_t id = 0;
-  ReplayPoint previous;
+  LogPosition previous;
   uint64_t size = 0;
 };
 
@@ -71,12 +72,19 @@ Bytes ModelLogWriter::create_checkpoint(bool is_part_of_commit) {
                         point_, sizeof(Record) + random_.draw_below(400)});
 }
 
+Bytes ModelLogWriter::create_interval_checkpoint() {
+  return encode_record(
+      {kIntervalCheckpoint, random_.draw_bits(), point_, sizeof(Record) + random_.draw_below(400)});
+}
+
 ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<const std::byte> log,
                              uint64_t commit_count, bool is_audit) {
   const Record image = take_record(checkpoint);
   TIDEMARK_CHECK(image.kind >= kCheckpoint && checkpoint.empty());
   const bool is_part_of_commit = image.kind == kCommitCheckpoint;
   TIDEMARK_CHECK(!is_part_of_commit || commit_count != 0 || is_audit);
+  const bool is_inside_interval = image.kind == kIntervalCheckpoint;
+  TIDEMARK_CHECK(!is_inside_interval || commit_count == 0);
   std::set<uint64_t> unlogged_states;
   std::vector<uint64_t> state_indices{image.previous.state_index};
   uint64_t last_record = image.previous.last_record;
@@ -100,7 +108,7 @@ ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<co
   for (size_t index = is_part_of_commit ? 2 : 1; index <= commit_count; ++index) {
     TIDEMARK_CHECK(!unlogged_states.contains(state_indices[index]));
   }
-  return {state_indices[commit_count], last_record};
+  return {{state_indices[commit_count], last_record}, is_inside_interval};
 }
 
 }  // namespace tidemark::simulator

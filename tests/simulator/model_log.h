@@ -27,17 +27,22 @@ struct CommitState {
 // The states of all workers of a simulation.
 using CommitStates = std::deque<CommitState>;
 
-// Where a replay has ended.
-struct ReplayPoint {
+struct LogPosition {
   uint64_t state_index = 0;
   // Identifies the last record of the log, to which the next one refers.
   uint64_t last_record = 0;
 };
 
+// Where a replay has ended.
+struct ReplayPoint : LogPosition {
+  // The replay has started from an interval checkpoint, which has no pages.
+  bool is_inside_interval = false;
+};
+
 // Produces the bytes of one worker's inputs and checkpoints.
 class ModelLogWriter {
  public:
-  ModelLogWriter(Random& random, ReplayPoint start) : random_(random), point_(start) {}
+  ModelLogWriter(Random& random, LogPosition start) : random_(random), point_(start) {}
 
   // The worker has replayed up to its starting point, and abandons the log's later commits.
   InputLogRequest record_restart();
@@ -47,12 +52,14 @@ class ModelLogWriter {
   InputLogRequest record_trial_commit();
   InputLogRequest record_input();
   Bytes create_checkpoint(bool is_part_of_commit = false);
+  // The model continues from it by repeating the open interval.
+  Bytes create_interval_checkpoint();
 
  private:
   InputLogRequest create_record(uint64_t kind);
 
   Random& random_;
-  ReplayPoint point_;
+  LogPosition point_;
 };
 
 // Throws std::logic_error if a byte is wrong, or if the log lacks a record or a commit. Only

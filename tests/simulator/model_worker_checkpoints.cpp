@@ -8,6 +8,8 @@ void ModelWorker::continue_replay(ReplayPoint point) {
   checker_.record_replay(process_, state);
   log_.emplace(loop_.get_random(), point);
   has_replayed_ = true;
+  needs_commit_checkpoint_ = point.is_inside_interval;
+  if (point.is_inside_interval) loop_.count_branch("replay: from an interval checkpoint");
   held_locks_ = state.held_locks;
   unreproducible_state_index_ = state.unreproducible_state_index;
   if (!state.position) return;
@@ -29,7 +31,7 @@ bool ModelWorker::run_setup() {
 void ModelWorker::start_log() {
   if (!checkpoints_) return;
   if (!has_replayed_) {
-    log_.emplace(loop_.get_random(), ReplayPoint{add_commit_state({.interval = {process_, 0}})});
+    log_.emplace(loop_.get_random(), LogPosition{add_commit_state({.interval = {process_, 0}})});
     return;
   }
   send_request(log_->record_restart());
@@ -51,7 +53,8 @@ void ModelWorker::take_regular_checkpoint() {
 
 bool ModelWorker::take_commit_checkpoint() {
   if (!log_ || has_commit_checkpoint_ || checkpoints_->unlogged_interval_percent == 0 ||
-      !loop_.get_random().draw_chance(checkpoints_->unlogged_interval_percent)) {
+      (!std::exchange(needs_commit_checkpoint_, false) &&
+       !loop_.get_random().draw_chance(checkpoints_->unlogged_interval_percent))) {
     return false;
   }
   loop_.count_branch("checkpoint: part of a commit");
@@ -62,10 +65,24 @@ bool ModelWorker::take_commit_checkpoint() {
   return true;
 }
 
+// Some processes have events before the outputs of every second interval.
+bool ModelWorker::take_interval_checkpoint() {
+  if (checkpoints_->unlogged_interval_percent == 0 || uses_exclusive_pages_ || process_ % 3 != 2 ||
+      commit_count_ % 2 == 0) {
+    return false;
+  }
+  needs_commit_checkpoint_ = true;
+  is_checkpoint_due_ = false;
+  checkpoint_ = log_->create_interval_checkpoint();
+  send_request(CheckpointRequest{.size_bytes = checkpoint_.size(), .is_part_of_commit = true});
+  file_requests_ = {OutputRequest{.selects_checkpoint = true}};
+  return true;
+}
+
 // Some processes run a parallel region in each interval. A real worker follows an event with a
 // commit checkpoint, which the model does not.
 bool ModelWorker::needs_audit() const {
-  return process_ % 4 == 1 && !has_commit_checkpoint_ &&
+  return process_ % 4 == 1 && !has_commit_checkpoint_ && !needs_commit_checkpoint_ &&
          checkpoints_->unreproducible_events_per_mille == 0;
 }
 
@@ -112,6 +129,7 @@ bool ModelWorker::run_checkpoint_actions() {
     take_regular_checkpoint();
   } else if (random.draw_chance(checkpoints_->output_percent)) {
     send_request(log_->record_input());
+    if (take_interval_checkpoint()) return true;
     if (checkpoints_->file_lock_percent != 0 &&
         random.draw_chance(checkpoints_->file_lock_percent)) {
       file_requests_ = {FileLockRequest{LockId{UINT64_MAX - random.draw_below(2)}}, OutputRequest{},

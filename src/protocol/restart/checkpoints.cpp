@@ -50,6 +50,18 @@ void Checkpoints::add_checkpoint(Rank rank, const CheckpointRequest& request) {
   node_.defer_continuation([this, rank] { on_change_(rank); });
 }
 
+void Checkpoints::select_interval_checkpoint(Rank rank, Continuation on_selected) {
+  await_stored_pages(rank, [this, shard = to_shard(rank), on_selected] {
+    if (get_state(shard).has_pending_commit_checkpoint()) {
+      // The checkpoint has no pages from which a replay could rebuild the unsent ones.
+      log_.resend_all_pages(shard);
+      log_.append_entry(shard, SelectCheckpointEntry{});
+      transfers_.advance_transfers();
+    }
+    log_.await_replication({shard}, on_selected);
+  });
+}
+
 void Checkpoints::release_hold(Rank rank) {
   if (has_hold(rank)) node_.defer_continuation([this, rank] { on_change_(rank); });
   holds_.erase(rank);

@@ -28,6 +28,9 @@ class Checkpoints {
   // Whether the local disk or the backups are too far behind the rank's inputs (I6).
   bool has_input_backlog(Rank rank) const;
   void add_checkpoint(Rank rank, const CheckpointRequest& request);
+  // Selects the pending commit checkpoint, if any, which every replica has stored. Calls
+  // `on_selected` once the backups know.
+  void select_interval_checkpoint(Rank rank, Continuation on_selected);
   // Discards the rank's checkpoints and its input log. Calls `on_removed` once the backups know.
   void remove_protection(
       Rank rank, const std::string& reason, Continuation on_removed = [] {});

@@ -12,7 +12,9 @@
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/dispatch/emulated_calls.h"
 #include "restart/dispatch/hashed_reads.h"
+#include "restart/dispatch/interval_checkpoints.h"
 #include "restart/dispatch/live_calls.h"
+#include "restart/dispatch/ordered_outputs.h"
 #include "restart/dispatch/private_semaphores.h"
 #include "restart/dispatch/process_resources.h"
 #include "restart/dispatch/replayed_calls.h"
@@ -86,6 +88,11 @@ void activate_log() {
   log_state.has_taken_unreplayable_record = log_state.is_stopped_for_subprocess = false;
 }
 
+void reset_hint_limit() {
+  log_state.hint_count = 0;
+  log_state.has_dropped_hint = false;
+}
+
 // Frees what only a replay needs.
 void finish_replay() {
   if (!log_state.reader.has_records() || is_replaying()) return;
@@ -110,6 +117,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options,
   identify_standard_streams();
   count_setup_filters();
   prepare_call_emulation();
+  prepare_interval_checkpoints();
   record_loaded_libraries();
   record_scratch_directory(directories.scratch_directory);
   record_first_host(directories.common_directories);
@@ -155,8 +163,9 @@ void mark_grant() {
 void mark_commit() {
   is_checkpoint_in_progress = false;
   write_run.end_run();
-  log_state.hint_count = 0;
-  log_state.has_dropped_hint = false;
+  reset_hint_limit();
+  forget_abandoned_handlers();
+  if (log_state.reader.is_in_tail()) check_ordered_outputs_repeated();
   coarse_clocks.reset_interval();
   reset_read_volume();
   if (!is_log_active()) {
@@ -198,7 +207,7 @@ std::optional<std::string> find_unreproducible_event() {
 }
 
 bool is_unreplayable_operation_in_progress() {
-  return is_unrecorded_effect_in_progress() || has_child_process();
+  return is_unrecorded_effect_in_progress() || has_open_ordered_output() || has_child_process();
 }
 
 std::optional<std::string> prepare_call_checkpoint() {
@@ -220,8 +229,8 @@ std::optional<std::string> prepare_call_checkpoint() {
   return std::nullopt;
 }
 
-std::optional<std::string> save_call_state() {
-  if (is_unrecorded_effect_in_progress()) {
+std::optional<std::string> save_call_state(bool is_inside_interval) {
+  if (is_unrecorded_effect_in_progress() || has_open_ordered_output()) {
     return "a thread other than the initial one is writing output or reading the standard input";
   }
   // Another thread may have started one since prepare_call_checkpoint().
@@ -233,10 +242,17 @@ std::optional<std::string> save_call_state() {
   // Another thread's first call after its release already belongs to the new log.
   activate_log();
   log_state.unreproducible_reason.clear_reason();
+  if (is_inside_interval) {
+    clear_unlogged_inputs();
+    reset_hint_limit();
+  }
   clear_logged_statuses();
   clear_logged_library();
+  // The next two events last, so another checkpoint before an output would not end them.
+  const bool has_new_event = log_state.has_new_event && !is_inside_interval;
   record_saved_mappings();
   record_untrappable_code();
+  log_state.has_new_event = has_new_event;
   return std::nullopt;
 }
 
@@ -247,6 +263,7 @@ void start_call_log() {
 
 void clear_replay_events() {
   log_state.is_commit_checkpoint_required = false;
+  log_state.has_new_event = false;
   log_state.commit_checkpoint_reason.clear_reason();
   clear_unlogged_inputs();
 }
@@ -268,6 +285,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
                         std::span<const std::byte> tail_records, ReplayMode mode) {
   log_state.process_id = get_real_process_id();
   log_state.is_restored = true;
+  ++log_state.restore_count;
   log_state.is_detached = mode != ReplayMode::attached;
   set_timestamp_trap(false);
   redirect_vdso();
@@ -277,6 +295,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
   set_removed_inputs(list_removed_inputs());
   load_directory_listings();
   load_directory_statuses();
+  if (!log_state.is_detached) load_ordered_outputs();
   // Outside strict mode, the memory budget has room for an audit only as far as the ranks leave
   // any.
   if (mode == ReplayMode::detached && !log_state.options.is_strict) maximize_oom_score();

@@ -93,7 +93,8 @@ bool is_unreplayable_operation_in_progress();
 [[nodiscard]] std::optional<std::string> prepare_call_checkpoint();
 // Saves the descriptors in memory, while the other threads are suspended. Returns why it cannot.
 // Otherwise the new log begins here, so take_records() must have emptied the previous one.
-[[nodiscard]] std::optional<std::string> save_call_state();
+// If `is_inside_interval`, no output precedes the selection of this checkpoint.
+[[nodiscard]] std::optional<std::string> save_call_state(bool is_inside_interval = false);
 // Follows a successful checkpoint in the process that took it, after the release of its threads.
 void start_call_log();
 // The first file that the program has written on a file system local to this host. Thread-safe.

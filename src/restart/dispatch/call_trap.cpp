@@ -1,5 +1,6 @@
 // The SIGSYS handler, which passes each trapped call to the part that treats it.
 #include <sched.h>
+#include <sys/wait.h>
 #include <ucontext.h>
 
 #include "restart/clocks/processor_usage.h"
@@ -12,7 +13,9 @@
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/emulated_calls.h"
 #include "restart/dispatch/hint_calls.h"
+#include "restart/dispatch/interval_checkpoints.h"
 #include "restart/dispatch/live_calls.h"
+#include "restart/dispatch/ordered_outputs.h"
 #include "restart/dispatch/private_semaphores.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/dispatch/shell_commands.h"
@@ -62,7 +65,7 @@ void record_clone(bool is_thread) {
   record_subprocess_locks();
   const FixedMessage reason("the program started a subprocess");
   if (!is_in_shell_command()) stop_log_for_subprocess(reason);
-  require_commit_checkpoint(reason);
+  require_commit_checkpoint(reason, /*is_repeatable=*/is_in_shell_command());
 }
 
 void redirect_clone(const Call& call, greg_t* registers) {
@@ -91,11 +94,17 @@ void redirect_clone(const Call& call, greg_t* registers) {
 
 long record_or_replay_call(const Call& call) {
   check_named_semaphore();
-  if (call.treatment == Treatment::output && log_state.has_dropped_hint)
+  const bool is_output = call.treatment == Treatment::output;
+  const bool follows_checkpoint = is_output && take_checkpoint_before_output(call);
+  if (is_output && log_state.has_dropped_hint)
     disable_replay(FixedMessage("an output follows more queries than one interval can log"));
   if (!is_log_active()) return execute_unrecorded_call(call);
   const RecordingScope scope;
-  if (call.treatment == Treatment::output) check_unlogged_inputs(call);
+  std::optional<InitialOutputScope> output_scope;
+  if (is_output) {
+    output_scope.emplace(call);
+    check_unlogged_inputs(call, follows_checkpoint);
+  }
   skip_optional_hints();
   return is_replaying() ? replay_call(call) : record_call(call);
 }
@@ -105,6 +114,7 @@ long run_logged_call(const Call& call) {
   if (!is_recorded_thread && call.number == SYS_getdents64)
     return read_unrecorded_entries(call, execute_unrecorded_call);
   if (!is_recorded_thread) {
+    if (const std::optional<long> result = try_run_ordered_output(call)) return *result;
     const long result = execute_unrecorded_call(call);
     if (result == 0) finish_unrecorded_input(call);
     return result;
@@ -162,6 +172,16 @@ long create_signal_descriptor(Call call) {
   return run_unreplayable_call(call);
 }
 
+bool is_child_wait(const Call& call) {
+  return call.number == SYS_wait4 || call.number == SYS_waitid;
+}
+
+bool has_waitable_child() {
+  siginfo_t info{};
+  return call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL, nullptr) !=
+         -ECHILD;
+}
+
 long run_application_call(const Call& call) {
   switch (call.treatment) {
     case Treatment::input:
@@ -181,6 +201,8 @@ long run_application_call(const Call& call) {
       [[fallthrough]];
     default:
       if (call.number == SYS_wait4 && is_in_shell_command()) return call.execute_call();
+      // A replay has no child either.
+      if (is_child_wait(call) && !has_waitable_child()) return -ECHILD;
       // popen() and Python create a pipe first.
       if (call.number == SYS_pipe || call.number == SYS_pipe2) {
         stop_log_for_subprocess(FixedMessage("the program called {}", call.name));
@@ -238,6 +260,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
       if (call.number == SYS_chdir || call.number == SYS_fchdir) record_directory_change();
       track_high_descriptors(call, registers[REG_RAX]);
     }
+    if (is_recorded_thread && is_child_wait(call)) take_checkpoint_after_subprocess();
     if (is_recorded_thread) release_signals_after_replay();
   } else {
     registers[REG_RAX] = call.execute_call();

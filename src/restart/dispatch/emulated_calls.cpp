@@ -14,6 +14,7 @@
 #include "restart/log/cancellation.h"
 #include "restart/log/hints.h"
 #include "restart/log/strict_mode.h"
+#include "restart/log/wakeup_deferral.h"
 #include "restart/openmp/parallel_regions.h"
 #include "restart/process/descendants.h"
 #include "restart/process/process_attributes.h"
@@ -165,6 +166,9 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
       const bool has_ended_wait = log_wait_interruption(*info, context);
       needs_record = is_external && (!has_ended_wait || is_timer_signal(*info));
       record_handled_signal(signal);
+      // A commit on another thread may already have decided against a checkpoint.
+      while (is_external && !is_replaying() && are_wakeups_deferred)
+        call_kernel(SYS_nanosleep, &kDeferralInterval, nullptr);
       if (is_timer_signal(*info)) count_timer_expiration(signal);
       // The library may call abort() while it holds a mutex.
       is_application_signal = is_asynchronous && signal != SIGABRT;

@@ -9,7 +9,9 @@
 #include "restart/descriptors/last_write.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/dispatch/call_log.h"
+#include "restart/dispatch/interval_checkpoints.h"
 #include "restart/dispatch/live_calls.h"
+#include "restart/dispatch/ordered_outputs.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/scratch_directory.h"
@@ -102,14 +104,17 @@ int replay_command(const char* command, const CallRecord& expected_record) {
 }
 
 int run_logged_command(const char* command) {
-  const RecordingScope scope;
   // The record has the number of the call that returns the status.
   const Call call(*find_call_description(SYS_wait4), {});
+  const bool follows_checkpoint = take_checkpoint_before_output(call);
+  const RecordingScope scope;
+  const InitialOutputScope output_scope(call);
   const CallRecord record{.number = SYS_wait4,
                           .finishes_output = true,
                           .checksum = std::hash<std::string_view>{}(command)};
-  require_commit_checkpoint(FixedMessage("the program started a subprocess"));
-  check_unlogged_inputs(call);
+  require_commit_checkpoint(FixedMessage("the program started a subprocess"),
+                            /*is_repeatable=*/true);
+  check_unlogged_inputs(call, follows_checkpoint);
   skip_optional_hints();
   write_run.end_run();
   return is_replaying() ? replay_command(command, record) : record_command(command, record);
@@ -121,6 +126,7 @@ int wrap_system(const char* command) {
     return std::system(command);  // NOLINT(cert-env33-c,bugprone-command-processor)
   }
   const int status = run_logged_command(command);
+  take_checkpoint_after_subprocess();
   release_signals_after_replay();
   return status;
 }

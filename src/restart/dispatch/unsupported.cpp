@@ -71,7 +71,7 @@ bool handle_initial_thread_request(const siginfo_t&, const void*) { return false
 void clear_replay_events() {}
 void start_event_detection() {}
 std::optional<std::string> prepare_call_checkpoint() { return kReason; }
-std::optional<std::string> save_call_state() { return kReason; }
+std::optional<std::string> save_call_state(bool) { return kReason; }
 std::span<const AddressRange> get_exclusive_mappings() { return {}; }
 void release_signals_before_commit() {}
 void start_call_log() {}

@@ -379,10 +379,24 @@ void finish_unrecorded_input(const Call& call) {
   }
 }
 
-void check_unlogged_inputs(const Call& output) {
+void check_unlogged_inputs(const Call& output, bool follows_checkpoint) {
   if (log_state.is_detached) return;
-  is_replaying() ? verify_file_statuses() : check_live_output(output);
+  if (!follows_checkpoint) is_replaying() ? verify_file_statuses() : check_live_output(output);
   count_output();
+}
+
+void check_changed_inputs(const Call& output) {
+  if (input_file_count == 0 || log_state.has_new_event) return;
+  const uint64_t changed_inode = find_changed_inode(output);
+  for (const InputFile& file : get_input_files()) {
+    if (!file.has_path) continue;
+    const FileStatus status = read_file_status(file.path.get_text());
+    if (status.get_change_time_ns() >= checkpoint_time_ns ||
+        (changed_inode != 0 && changed_inode == status.inode)) {
+      return require_commit_checkpoint(
+          FixedMessage("the program has mapped {}", file.path.get_text()));
+    }
+  }
 }
 
 bool has_input_files() { return input_file_count != 0; }

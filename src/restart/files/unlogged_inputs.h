@@ -55,8 +55,11 @@ void handle_unrecorded_input(const Call& call);
 void finish_unrecorded_input(const Call& call);
 
 // Precedes each output of the initial thread. It ends the protection unless a file's status would
-// show every change of the inputs. A replay fails if a status differs.
-void check_unlogged_inputs(const Call& output);
+// show every change of the inputs. A replay fails if a status differs. If `follows_checkpoint`, no
+// replay reads an input before this output.
+void check_unlogged_inputs(const Call& output, bool follows_checkpoint = false);
+// Records an event if an input has changed since the checkpoint, or if `output` will change it.
+void check_changed_inputs(const Call& output);
 
 bool has_input_files();
 // Whether `path` is an input only through mappings.

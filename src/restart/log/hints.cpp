@@ -64,7 +64,7 @@ void append_hint(int number, uint64_t checksum, long result, const iovec& data) 
 
 void handle_unrecorded_hint(const char* name) {
   // Threads may read a clock in a tight loop.
-  if (log_state.is_commit_checkpoint_required && log_state.unreproducible_reason.is_set()) return;
+  if (log_state.has_new_event && log_state.unreproducible_reason.is_set()) return;
   require_commit_checkpoint(FixedMessage("a second thread called {}", name));
 }
 

@@ -38,6 +38,9 @@ struct CallLogOptions {
   // whether the standard streams are unused since the first.
   void (*begin_shell_command)() = nullptr;
   bool (*end_shell_command)() = nullptr;
+  // Returns whether every backup has a checkpoint of this moment, and again true in each process
+  // that restores it. It runs outside a LibraryScope; see interval_checkpoints.h.
+  bool (*take_interval_checkpoint)() = nullptr;
   // Precedes the application's receipt of another process's SIGTERM, with all signals blocked. It
   // may end the process if `is_replayable`.
   void (*accept_termination)(bool is_replayable) = [](bool) {};

@@ -105,10 +105,11 @@ void disable_page_rebuild(const FixedMessage& reason) {
   set_timestamp_trap(false);
 }
 
-void require_commit_checkpoint(const FixedMessage& reason) {
+void require_commit_checkpoint(const FixedMessage& reason, bool is_repeatable) {
   disable_page_rebuild(reason);
   log_state.commit_checkpoint_reason.set_reason(reason);
   log_state.is_commit_checkpoint_required = true;
+  if (!is_repeatable) log_state.has_new_event = true;
 }
 
 bool is_commit_checkpoint_required() { return log_state.is_commit_checkpoint_required; }

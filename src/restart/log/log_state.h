@@ -71,6 +71,7 @@ struct LogState {
   // Whether a checkpoint precedes the present moment.
   bool has_started = false;
   bool is_restored = false;
+  uint64_t restore_count = 0;
   bool is_detached = false;
   // The initial thread's present call has had its result from the log, maybe from the last record.
   bool is_call_replayed = false;
@@ -90,6 +91,8 @@ struct LogState {
   // These two last until clear_replay_events().
   std::atomic<bool> is_commit_checkpoint_required = false;
   FirstReason commit_checkpoint_reason;
+  // No commit checkpoint and no interval checkpoint follows the last such event.
+  std::atomic<bool> has_new_event = false;
   // Since the last commit.
   size_t hint_count = 0;
   // Whether the log lacks the data of a hint since then, so that no replay could repeat an output.
@@ -159,8 +162,9 @@ void stop_log_for_subprocess(const FixedMessage& reason);
 // An event that only an attached replay may pass. In a detached one it fails.
 void disable_page_rebuild(const FixedMessage& reason);
 // Likewise, for a value that no replay may get. The next commit takes a commit checkpoint, so that
-// no replay passes the event on its way to a commit.
-void require_commit_checkpoint(const FixedMessage& reason);
+// no replay passes the event on its way to a commit. Unless a replay after the last commit can
+// repeat it, the next output takes an interval checkpoint.
+void require_commit_checkpoint(const FixedMessage& reason, bool is_repeatable = false);
 // The reason for a record that does not fit into the buffer.
 FixedMessage describe_overflow();
 // Appends a record unless recording has stopped. If the buffer is full, it stops the recording.

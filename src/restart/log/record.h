@@ -66,6 +66,8 @@ constexpr uint16_t kTimestampNumber = 0xffd8;
 constexpr uint16_t kScratchTimesNumber = 0xfffa;
 // The log has stopped before a subprocess; see stop_log_for_subprocess().
 constexpr uint16_t kSubprocessNumber = 0xfff9;
+// Another thread writes at `offset` of `stream`; see ordered_outputs.h.
+constexpr uint16_t kOrderedOutputNumber = 0xffc8;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 

@@ -41,7 +41,8 @@ bool is_tracked(int64_t descriptor) {
 bool is_binding(const CallRecord& record) {
   if (record.kind == CallRecordKind::intent || record.kind == CallRecordKind::unreplayable)
     return true;
-  if (record.kind == CallRecordKind::hint) return is_effect_marker(record);
+  if (record.kind == CallRecordKind::hint)
+    return is_effect_marker(record) || record.number == kOrderedOutputNumber;
   return record.finishes_output || record.extends_file ||
          (record.effect == Effect::read && record.stream >= 0);
 }

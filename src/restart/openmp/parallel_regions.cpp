@@ -261,6 +261,11 @@ void check_pool(bool is_replay) {
   if (take_region_activity()) record_passed_audit();
 }
 
+bool check_pool_before_output() {
+  report_pool_events();
+  return role.index == 0 && role.team_size > 1 && is_phase_ordered();
+}
+
 bool is_pool_quiescent() {
   if (!pool.is_prepared || pool.has_foreign_region || !is_recorded_thread) return false;
   return role.index < 0 ? query_runtime<"omp_get_level">() == 0

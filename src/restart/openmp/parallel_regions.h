@@ -90,6 +90,9 @@ void add_lock_wrappers(RuntimeWrappers& wrappers) {
 // Precedes each commit and grant. Inside a region it waits for the team's other threads to reach a
 // barrier. It requires a commit checkpoint if a replay could not repeat the pool's work.
 void check_pool(bool is_replay);
+// Records the pool's events without waiting for it. Returns whether the calling thread is in an
+// ordered phase of a team.
+bool check_pool_before_output();
 // Whether no thread of the pool can run the program's code until the caller does.
 bool is_pool_quiescent();
 // `thread_id` is the kernel's identifier.

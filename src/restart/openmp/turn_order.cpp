@@ -289,6 +289,10 @@ void resume_order(uint64_t first_phase) {
   }
 }
 
+bool is_in_ordered_critical_section() {
+  return needs_turn && member.index != 0 && member.lock_depth != 0 && is_phase_ordered();
+}
+
 bool was_order_ever_abandoned() { return disorder.cause != nullptr; }
 
 const char* take_disorder_cause() {

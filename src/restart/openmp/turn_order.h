@@ -36,6 +36,8 @@ bool is_awaited_by_team();
 // otherwise wait for a thread that waits for the lock.
 void begin_critical_section();
 void end_critical_section(bool keeps_turn = false);
+// Whether the calling thread has the turn in such a section, and is not thread 0.
+bool is_in_ordered_critical_section();
 // These enclose code that only the first thread to reach it runs, while the others wait. Its
 // operations take no turn and are not counted.
 void suspend_turns();

@@ -14,6 +14,7 @@ constinit thread_local std::atomic<unsigned long> blocked_mask [[gnu::tls_model(
     0;
 constinit thread_local std::atomic<const Call*> executing_call [[gnu::tls_model("initial-exec")]] =
     nullptr;
+constinit thread_local bool is_in_handler [[gnu::tls_model("initial-exec")]] = false;
 
 // These calls may wait without limit, and a handler's records may precede theirs.
 bool allows_nested_records(const Call* call) {
@@ -40,6 +41,7 @@ HandlerScope::HandlerScope(bool is_application_signal)
     : interrupted_call_(executing_call.exchange(nullptr)),
       outer_blocked_mask_(blocked_mask),
       was_deferring_(std::exchange(is_deferring_handlers, false)),
+      was_in_handler_(std::exchange(is_in_handler, true)),
       is_recorded_(is_application_signal && allows_nested_records(interrupted_call_)) {
   if (is_recorded_) is_recorded_thread = true;
   // The signal may have interrupted a barrier or an acquire.
@@ -50,8 +52,13 @@ HandlerScope::~HandlerScope() {
   if (is_recorded_) is_recorded_thread = false;
   blocked_mask |= outer_blocked_mask_;
   is_deferring_handlers = was_deferring_;
+  is_in_handler = was_in_handler_;
   executing_call = interrupted_call_;
 }
+
+bool is_in_signal_handler() { return is_in_handler; }
+
+void forget_abandoned_handlers() { is_in_handler = false; }
 
 bool try_block_signal(const siginfo_t& info, void* context) {
   const int signal = info.si_signo;

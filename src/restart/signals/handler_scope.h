@@ -33,9 +33,15 @@ class HandlerScope {
   // The return from the handler blocks these signals again.
   unsigned long outer_blocked_mask_;
   bool was_deferring_;
+  bool was_in_handler_;
   bool is_recorded_;
   std::optional<ApplicationScope> application_scope_;
 };
+
+// Whether the calling thread has a HandlerScope, or has left one with longjmp().
+bool is_in_signal_handler();
+// Call where the thread is in no handler.
+void forget_abandoned_handlers();
 
 // Returns whether the signal is pending again, and blocked until unblock_deferred_signals() or
 // the end of the interrupted allocation.

@@ -221,6 +221,12 @@ bool detect_thread_activity() {
   return true;
 }
 
+void check_threads_before_output() {
+  // The team of an ordered region may run, and would count as activity.
+  if (!check_pool_before_output() && !log_state.has_new_event && detect_thread_activity())
+    require_commit_checkpoint(describe_thread_activity());
+}
+
 bool has_other_threads() { return !list_other_threads().empty(); }
 
 void check_other_threads(ThreadRule rule) {

@@ -33,5 +33,7 @@ void record_thread_start();
 // Returns whether another application thread has run or been woken since all were last seen idle.
 // No page that it has written can then be rebuilt.
 bool detect_thread_activity();
+// For the initial thread. Records the event that the next commit would find in the other threads.
+void check_threads_before_output();
 
 }  // namespace tidemark

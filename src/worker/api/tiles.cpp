@@ -156,6 +156,8 @@ bool has_invalid_tile_operation() {
   return has_checked_array && (has_unchecked_operation || has_untrapped_invalid_operation());
 }
 
+bool has_tiled_array() { return has_array; }
+
 ClosedWindowScope::ClosedWindowScope(const char* function, bool has_invalid_operation) {
   if (tiled_arrays == nullptr || is_finalized()) return;
   get_running_worker();

@@ -10,6 +10,8 @@ namespace tidemark {
 // checked array.
 bool has_invalid_tile_operation();
 
+bool has_tiled_array();
+
 // While one exists, the regions have all writes to tiled arrays, and no window opens. At most one
 // exists at a time.
 class ClosedWindowScope {

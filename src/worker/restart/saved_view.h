@@ -6,6 +6,7 @@
 #include "worker/memory/page_log_policy.h"
 #include "worker/restart/deferred_pages.h"
 #include "worker/restart/engine.h"
+#include "worker/restart/open_interval.h"
 
 namespace tidemark {
 
@@ -45,6 +46,8 @@ struct ReplayOrigin {
   AwaitedGrant awaited_grant = AwaitedGrant::none;
   uint32_t restart_count = 0;
   PageLogPolicy page_log_policy;
+  // It is empty except in an interval checkpoint.
+  OpenInterval open_interval;
 };
 
 }  // namespace tidemark

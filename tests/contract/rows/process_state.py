@@ -100,9 +100,11 @@ ROWS = [
                          "handler_leave", Fault(WORKER_SIGTERM, "setup"), SECOND_START),
     build_unverified_row("sigterm_immediate_exit_in_setup", "It calls `_exit(0)` at that time",
                          "handler", Fault(WORKER_SIGTERM, "setup"), SECOND_START),
-    build_unverified_row("sigterm_after_subprocess", "A worker with a handler gets `SIGTERM` "
-                         "between a subprocess and its next commit", "handler_result_popen",
-                         Fault(WORKER_SIGTERM, "step3"), "runs a subprocess again"),
+    build_sigterm_row("sigterm_after_subprocess", "A worker with a handler gets `SIGTERM` between "
+                      "`pclose` and its next commit", "handler_result_popen", ["step3"]),
+    build_unverified_row("sigterm_during_subprocess", "It gets it between `popen` and `pclose`",
+                         "handler_result_popen", Fault(WORKER_SIGTERM, "command3"),
+                         "runs a subprocess again"),
     build_unverified_row("sigterm_unprotected_flag", "An unprotected worker handles `SIGTERM` and "
                          "continues", "handler_result_pipe", Fault(WORKER_SIGTERM, "step3"),
                          RECEIVED_SIGTERM, restarts_rank=False),

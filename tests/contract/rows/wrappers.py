@@ -202,9 +202,10 @@ OUTPUT_ROWS = [
     create_exact_row("tee_with_silent_command", "The rank fails there after a silent command of "
                      "`system`", command=TEE, features=["paths/commands.c"], is_combinable=False,
                      faults=[Fault(point="step2"), Fault(point="step5")]),
-    Row("tee_with_printing_command", "That command prints, and `tee` has no standard output",
-        UNVERIFIED, "runs a subprocess again", command=f"{TEE} >/dev/null",
-        features=["paths/commands.c printing"], is_combinable=False),
+    create_exact_row("tee_with_printing_command",
+                     "That command prints, and `tee` has no standard output",
+                     command=f"{TEE} >/dev/null", features=["paths/commands.c printing"],
+                     is_combinable=False),
     create_exact_row("tee_with_checkpoints", "The same with much output between checkpoints",
                      command=["sh", "-c", TEE], features=use_streams("long_output"),
                      options=FREQUENT_CHECKPOINTS, is_combinable=False,

@@ -2,7 +2,8 @@
    1, or with an argument that of thread 0, and waits for the file "continue". */
 #include <math.h>
 #include <stdio.h>
-#include <tidemark/tidemark.h>
+#include <stdlib.h>
+#include <tidemark/tiles.h>
 #include <unistd.h>
 
 int omp_get_thread_num(void);
@@ -21,9 +22,19 @@ static void update_cells(int step) {
   }
 }
 
+static void map_tiled_array(void) {
+  const size_t rank = tdm_get_rank();
+  const tdm_tile_dimension dimension = {.extent = 3, .begin = rank, .end = rank + 1};
+  const tdm_tiling* tiling;
+  void* depth;
+  tdm_declare_tiling("grid", 1, &dimension, 0, &tiling);
+  tdm_map_tiled_array("depth", tiling, TDM_REAL, sizeof(double), &depth);
+}
+
 int main(int argc, char** argv) {
   (void)argv;
   tdm_init_worker(0);
+  if (getenv("MAPS_TILED_ARRAY") != NULL) map_tiled_array();
   for (int step = 0; step < 10; ++step) {
     tdm_wait_barrier();
     update_cells(step);

@@ -1,5 +1,5 @@
 """A node crashes after system() has returned, and before the next commit. A replay must skip the
-command. If that has used a descriptor of the rank, the result must be unverified.
+command, also if that has used a descriptor of the rank.
 The control has no crash.
 """
 
@@ -16,15 +16,11 @@ for index, command in enumerate(("true", "echo child", "echo child >&2", "echo c
     write_text(job.get_path("continue"))
     status = job.wait_for_exit()
     job.print_messages(4)
-    expected_status = int(index != 0 and not IS_CONTROL)
-    if status != expected_status:
-        exit_with_verdict(1, f"{command}: status {status}, expected {expected_status}")
     if status != 0:
-        job.wait_for_line(".*is unverified: it runs a subprocess again.*")
-        continue
+        exit_with_verdict(1, f"{command}: status {status}")
     total = job.wait_for_line("total (.*)")[1]
     texts = [Path(job.get_path(name)).read_text() for name in ("commands", "data")]
     expected_data = "before\nchild\nafter\n" if "9" in command else "before\nafter\n"
     if total != "107" or texts != ["once\n", expected_data]:
         exit_with_verdict(1, f"{command}: total {total}, files {texts}")
-exit_with_verdict(0, "each command ran once, or its job was unverified")
+exit_with_verdict(0, "each command ran once")

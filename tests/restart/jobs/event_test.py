@@ -15,8 +15,9 @@ TIMER_SECONDS = 4
 
 
 class EventTest(unittest.TestCase):
-    def start_job(self, scenario: str) -> RestartJob:
-        command = [get_program("restart_event_scenarios"), scenario]
+    def start_job(self, scenario: str, has_interval_checkpoints: bool = True) -> RestartJob:
+        command = [get_program("restart_event_scenarios"), scenario,
+                   *([] if has_interval_checkpoints else ["tiled"])]
         return self.enterContext(RestartJob(command, "--restart auto --max-replay-time 600"))
 
     def finish_job(self, job: RestartJob, restart_count: int) -> None:
@@ -58,7 +59,7 @@ class EventTest(unittest.TestCase):
         self.finish_job(job, 1)
 
     def test_replay_never_maps_a_file_that_its_own_output_has_changed(self) -> None:
-        job = self.start_job("overwrite_mapped_input")
+        job = self.start_job("overwrite_mapped_input", has_interval_checkpoints=False)
         os.kill(self.begin_operation(job, "input is overwritten"), signal.SIGKILL)
         (job.path / "continue").touch()
         job.request_stop()
@@ -66,7 +67,7 @@ class EventTest(unittest.TestCase):
         self.assertRegex(job.read_messages(), "rank 1 is lost.*mapped .*input, and then called")
 
     def test_output_after_an_unlogged_read_is_replayed_if_the_file_is_unchanged(self) -> None:
-        job = self.start_job("print_after_unlogged_read")
+        job = self.start_job("print_after_unlogged_read", has_interval_checkpoints=False)
         os.kill(self.begin_operation(job, "input is read", OLD_INPUT_AGE_SECONDS), signal.SIGKILL)
         (job.path / "continue").touch()
         self.finish_job(job, 1)
@@ -74,7 +75,7 @@ class EventTest(unittest.TestCase):
         self.assertNotIn("not protected", job.read_messages())
 
     def test_output_after_an_unlogged_read_is_not_replayed_if_the_file_has_changed(self) -> None:
-        job = self.start_job("print_after_unlogged_read")
+        job = self.start_job("print_after_unlogged_read", has_interval_checkpoints=False)
         process_id = self.begin_operation(job, "input is read", OLD_INPUT_AGE_SECONDS)
         (job.path / "input").write_text("7")
         os.kill(process_id, signal.SIGKILL)
@@ -83,8 +84,20 @@ class EventTest(unittest.TestCase):
         self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
         self.assertRegex(job.read_messages(), "rank 1 is lost.*/input has changed")
 
+    def test_checkpoint_before_an_output_keeps_an_input_that_changes_later(self) -> None:
+        for scenario, line in (("overwrite_mapped_input", "input is overwritten"),
+                               ("print_after_unlogged_read", "input is read")):
+            with self.subTest(scenario):
+                job = self.start_job(scenario)
+                process_id = self.begin_operation(job, line)
+                (job.path / "input").write_text("7")
+                os.kill(process_id, signal.SIGKILL)
+                (job.path / "continue").touch()
+                self.finish_job(job, 1)
+                self.assertIn("input was 3\n", job.read_messages())
+
     def test_next_commit_ends_the_window_of_an_unlogged_input(self) -> None:
-        job = self.start_job("overwrite_mapped_input")
+        job = self.start_job("overwrite_mapped_input", has_interval_checkpoints=False)
         self.begin_operation(job, "input is overwritten")
         (job.path / "continue").touch()
         job.kill_rank(1)
@@ -92,7 +105,7 @@ class EventTest(unittest.TestCase):
         self.assertIn("input was 3\n", job.read_messages())
 
     def test_timeout_keeps_its_length_after_the_last_commit(self) -> None:
-        job = self.start_job("wait_with_deadline")
+        job = self.start_job("wait_with_deadline", has_interval_checkpoints=False)
         os.kill(self.begin_operation(job, "deadline has passed"), signal.SIGKILL)
         (job.path / "continue").touch()
         self.finish_job(job, 1)

@@ -66,7 +66,11 @@ int run_step(int step) {
   if (is_stopping) stop_program();
   // The next commit takes a checkpoint, which would preserve the flag.
   if (has_word("flag")) alarm(0);
-  if (has_word("popen")) REQUIRE(pclose(popen("true", "r")) == 0);
+  if (has_word("popen")) {
+    FILE* const command = popen("true", "r");
+    reach_step_point("command", step);
+    REQUIRE(pclose(command) == 0);
+  }
   sigset_t pending_signals;
   if (has_word("sigpending") && sigpending(&pending_signals) == 0)
     return sigismember(&pending_signals, SIGTERM);

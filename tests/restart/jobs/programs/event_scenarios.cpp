@@ -1,7 +1,9 @@
-// Usage: event_scenarios NAME. Rank 1 does something that a replay cannot repeat from its log. The
-// steps continue until the file "stop" exists.
+// Usage: event_scenarios NAME [tiled]. Rank 1 does something that a replay cannot repeat from its
+// log. The steps continue until the file "stop" exists. A tiled array prevents interval
+// checkpoints.
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <tidemark/tiles.h>
 
 #include <atomic>
 #include <fstream>
@@ -24,6 +26,16 @@ std::vector<char> allocate_private_memory() {
 
 void wait_for_file(const char* path) {
   while (::access(path, F_OK) != 0) std::this_thread::sleep_for(10ms);
+}
+
+void map_unused_tiled_array() {
+  const size_t rank = tdm_get_rank();
+  const tdm_tile_dimension dimension{
+      .extent = static_cast<size_t>(tdm_get_worker_count()), .begin = rank, .end = rank + 1};
+  const tdm_tiling* tiling = nullptr;
+  void* array = nullptr;
+  tdm_declare_tiling("grid", 1, &dimension, 0, &tiling);
+  tdm_map_tiled_array("depth", tiling, TDM_REAL, sizeof(double), &array);
 }
 
 // Runs `operation` once, in the first step of rank 1 in which the file "begin" exists.
@@ -125,7 +137,7 @@ void wait_with_deadline() {
 }  // namespace
 
 int main(int argument_count, char** arguments) try {
-  TIDEMARK_CHECK(argument_count == 2);
+  TIDEMARK_CHECK(argument_count >= 2);
   const std::map<std::string, void (*)()> scenarios{
       {"store_during_barriers", store_during_barriers},
       {"store_in_joined_thread", store_in_joined_thread},
@@ -134,6 +146,7 @@ int main(int argument_count, char** arguments) try {
       {"print_after_unlogged_read", print_after_unlogged_read},
       {"wait_with_deadline", wait_with_deadline}};
   const Worker worker;
+  if (argument_count > 2) map_unused_tiled_array();
   scenarios.at(arguments[1])();
   fmt::print("rank {} has restart_count={}\n", worker.get_rank(), worker.get_restart_count());
 } catch (const Error& error) {
