@@ -16,4 +16,6 @@ paths". So the loss of a rank inside a listing is a bug, `directory_listing_lose
   returned name. A copy with the same names then supplies the remaining entries. Any other copy still loses the rank.
 - **Cost, not measured.** Such a directory is read twice, and each returned entry takes 8 bytes. Each `getdents64` takes two more system calls.
 - **Tests.** `directory_listing_skips_entries_on_other_host` and `tmpfs_listing_on_other_host`, whose first jobs no longer accept a lost rank.
-- **Not covered.** A listing on another thread, or after `seekdir`, still loses the rank. So the finding stays open, with a job for `seekdir`.
+- **`seekdir`.** The rank also keeps each returned entry's offset, in 8 more bytes, and a seek to one of them forgets the later entries. Entries from another
+  host's copy get offsets that no earlier host has used. Test: `directory_listing_loses_rank`.
+- **Not covered.** A listing on another thread, or after a seek to another offset, still loses the rank.

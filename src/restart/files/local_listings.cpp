@@ -20,10 +20,16 @@
 namespace tidemark {
 namespace {
 
+struct ReturnedEntry {
+  size_t name_hash = 0;
+  // Its `d_off`, which telldir() returns after it.
+  int64_t next_offset = 0;
+};
+
 struct LocalListing {
   // See hash_names(). It is that of the whole directory, at the first getdents64().
   long names_hash = 0;
-  std::vector<size_t> returned_name_hashes;
+  std::vector<ReturnedEntry> returned_entries;
   // This host's entries that had not been returned at try_resume_listing().
   std::optional<std::string> resumed_entries;
   size_t resumed_offset = 0;
@@ -71,6 +77,26 @@ void begin_listing(int descriptor, long names_hash) {
   });
 }
 
+// For seekdir(). Returns whether `call` moves to the position after exactly one returned entry.
+bool try_rewind_listing(const Call& call) {
+  const int descriptor = call.get_descriptor();
+  if (call.number != SYS_lseek || call.arguments[2] != SEEK_SET || call.arguments[1] == 0 ||
+      !is_recorded_thread || !is_application_descriptor(descriptor) ||
+      !has_valid_listing[descriptor]) {
+    return false;
+  }
+  LocalListing& listing = listings->at(descriptor);
+  std::vector<ReturnedEntry>& entries = listing.returned_entries;
+  if (std::ranges::count(entries, call.arguments[1], &ReturnedEntry::next_offset) != 1)
+    return false;
+  run_with_path_lock([&] {
+    const auto last = std::ranges::find(entries, call.arguments[1], &ReturnedEntry::next_offset);
+    entries.erase(std::next(last), entries.end());
+    listing.resumed_entries.reset();
+  });
+  return true;
+}
+
 }  // namespace
 
 long run_listing_call(const Call& call, long (*run_call)(const Call&)) {
@@ -95,8 +121,10 @@ long run_listing_call(const Call& call, long (*run_call)(const Call&)) {
     run_with_path_lock([&] {
       for_each_listed_entry(
           {reinterpret_cast<const char*>(call.arguments[1]), static_cast<size_t>(result)},
-          [&](std::string_view, size_t name_hash) {
-            listing->returned_name_hashes.push_back(name_hash);
+          [&](std::string_view entry, size_t name_hash) {
+            ReturnedEntry& returned =
+                listing->returned_entries.emplace_back(ReturnedEntry{name_hash});
+            std::memcpy(&returned.next_offset, &entry[offsetof(dirent64, d_off)], sizeof(int64_t));
           });
     });
   }
@@ -107,6 +135,7 @@ void invalidate_local_listing(const Call& call) {
   const auto invalidate = [](long descriptor) {
     if (is_application_descriptor(descriptor)) has_valid_listing[descriptor] = false;
   };
+  if (try_rewind_listing(call)) return;
   if (call.effect == Effect::seek || call.effect == Effect::close ||
       call.effect == Effect::duplicate) {
     invalidate(call.get_descriptor());
@@ -120,13 +149,17 @@ bool try_resume_listing(const Call& call) {
   if (listing->resumed_entries) return true;
   const std::string entries = read_all_entries(call.get_descriptor());
   if (hash_names(entries) != listing->names_hash) return false;
-  std::ranges::sort(listing->returned_name_hashes);
+  std::vector<ReturnedEntry> returned = listing->returned_entries;
+  std::ranges::sort(returned, {}, &ReturnedEntry::name_hash);
   std::string& resumed_entries = listing->resumed_entries.emplace();
   listing->resumed_offset = 0;
   for_each_listed_entry(entries, [&](std::string_view entry, size_t name_hash) {
-    if (!std::ranges::binary_search(listing->returned_name_hashes, name_hash)) {
-      resumed_entries += entry;
-    }
+    if (std::ranges::binary_search(returned, name_hash, {}, &ReturnedEntry::name_hash)) return;
+    // This host's offset could equal one that the program has kept from an earlier host.
+    const auto offset = static_cast<int64_t>(name_hash >> 2 | size_t{1} << 62);
+    const size_t position = resumed_entries.size() + offsetof(dirent64, d_off);
+    resumed_entries += entry;
+    std::memcpy(&resumed_entries[position], &offset, sizeof offset);
   });
   return true;
 }

@@ -10,7 +10,8 @@ namespace tidemark {
 
 // Executes the initial thread's getdents64() with `run_call`, live or replayed.
 long run_listing_call(const Call& call, long (*run_call)(const Call&));
-// Precedes each other call, live or replayed. Thread-safe.
+// Precedes each other call, live or replayed. A seek to a returned entry keeps the listing valid.
+// Thread-safe.
 void invalidate_local_listing(const Call& call);
 
 // For a live call at an invalid offset. Returns whether this host's directory has the same names as
