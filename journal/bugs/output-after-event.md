@@ -11,4 +11,4 @@ Found by the testers of the core, of OpenMP regions and of signals, and by the a
   `thread_heap_claims_change_addresses`, `append_to_mapped_file_loses_rank`, `output_inside_interval_loses_rank`, `system_call_is_not_repeated`,
   and the rows `uncommitted_pipeline`, `uncommitted_printing_command` and `sigterm_after_subprocess`.
 - **Still open.** `updated_host_mapping_loses_rank` now continues with the right value, but is unverified: its file is on the failed host's own
-  disk. `directory_listing_loses_rank` has another cause, the offset of a directory. A crash while a subprocess runs stays unverified.
+  disk. A crash while a subprocess runs stays unverified.

@@ -76,8 +76,7 @@ ROWS = [
 
     Row("frequent_clock_readings", "An output follows 400,000 clock readings in one interval",
         features=["process_state/frequent_queries.c clock"], is_combinable=False),
-    Row("frequent_usage_queries", "An output follows as many calls of `getrusage`", REFUSED,
-        "is not protected: an output follows more queries",
+    Row("frequent_usage_queries", "An output follows as many calls of `getrusage`",
         features=["process_state/frequent_queries.c usage"], is_combinable=False),
 
     build_sigterm_row("sigterm_handler", "One worker gets `SIGTERM`, whose handler would change "
