@@ -44,7 +44,7 @@ std::string read_mapping_path(int descriptor) {
   call_kernel(SYS_munmap, address, 1);
   const size_t begin = mappings.find('/', mappings.find(fmt::format("\n{:x}-", address)));
   if (begin == std::string::npos) return "";
-  const std::string path = mappings.substr(begin, mappings.find('\n', begin) - begin);
+  std::string path = mappings.substr(begin, mappings.find('\n', begin) - begin);
   // No restore opens the path of an unlinked file. In any other the kernel may have escaped
   // newlines.
   if (status.st_nlink == 0) return path;
