@@ -33,7 +33,17 @@ Only the last was built.
 A thread that never blocks makes every output follow an event. A file of a million writes would take a million checkpoints, so a token bucket
 limits them to 5 s, plus a tenth of the rank's time. It also pays for the inspection of the threads before each output.
 
-COSTS
+## Costs
+
+Two local nodes on four cores, with the old and the new build alternately, three runs each:
+
+| Program | Before | After |
+|---|---|---|
+| A step with a second thread and one printed line | 5.2, 5.3, 5.2 ms | 8.0, 7.6, 7.5 ms |
+| A step with one printed line | 228, 186, 128 µs | 199, 188, 150 µs |
+| A write of 4 KiB to a file | 49, 42, 54 µs | 50, 49, 62 µs |
+
+Each output makes five more system calls for the budget. `OutputRequest` has a new field, and the call log a new record.
 
 ## What is left
 
