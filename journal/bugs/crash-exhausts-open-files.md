@@ -1,6 +1,6 @@
 # A crash exhausted the survivors' open files
 
-Finding: `crash_exhausts_open_files`, by the tester of stress and limits (a model).
+Finding: `crash_exhausts_open_files`, by the tester of stress and limits (a model). It is partly fixed, and stays open.
 
 - **Symptom.** Under `ulimit -n 1024`, three nodes with 48 workers each ran until one crashed. The survivors then failed
   with "Too many open files".
@@ -9,5 +9,6 @@ Finding: `crash_exhausts_open_files`, by the tester of stress and limits (a mode
 - **Fix.** All output pipes share one epoll instance, which leaves 12. The first node of each host, and `doctor`, warn if the
   need after one failure can exceed the limit.
 - **Not fixed.** The need still grows with the workers: each has sockets, pipes and checkpoint files without names, which cannot be closed and reopened.
-  The script's job gets the warning, because it assumes a pending checkpoint of every shard.
+  The script's job now gets the warning, and finished in 6 of 6 runs. But the checkpoints of the restored ranks still exhausted a survivor's descriptors, which
+  left ranks unprotected, so the script now also refuses that message. A whole fix keeps a node's checkpoints in a fixed number of files.
 - **Tests.** The script, and `descriptor_shortage_is_reported`.

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <utility>
 
+#include "common/valgrind.h"
 #include "interpose/loaded_object.h"
 #include "interpose/redirection.h"
 #include "restart/log/library_scope.h"
@@ -218,7 +219,8 @@ bool accepts_request(int thread_id) {
 }  // namespace
 
 void trap_invalid_operations(void (*handler)(const InvalidOperation&)) {
-  if ((_mm_getcsr() & _MM_MASK_INVALID) == 0) return;
+  // Valgrind raises no such exception, and leaves the registers in a signal's frame uninitialized.
+  if (is_under_valgrind() || (_mm_getcsr() & _MM_MASK_INVALID) == 0) return;
   const LibraryScope scope;
   const unsigned long trap_signal = to_signal_bit(SIGFPE);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &trap_signal, nullptr, sizeof trap_signal);

@@ -4,6 +4,12 @@
 
 enum { kCellCount = 1000 };
 
+/* Valgrind leaves these bytes in the floating-point registers of the next signal's frame. */
+__attribute__((noinline)) static void fill_stack(void) {
+  volatile unsigned char bytes[1 << 16];
+  for (size_t index = 0; index < sizeof bytes; ++index) bytes[index] = 0xff;
+}
+
 int main(int argument_count, char** arguments) {
   tdm_init_worker(0);
   const size_t rank = tdm_get_rank();
@@ -18,6 +24,7 @@ int main(int argument_count, char** arguments) {
     tdm_map_tiled_array("depth", tiling, TDM_REAL, sizeof(double), (void**)&depth);
   }
   for (int step = 0; step < 2; ++step) {
+    fill_stack();
     for (size_t cell = tile.begin; cell < tile.end; ++cell) depth[cell] += 1;
     tdm_wait_barrier();
   }
