@@ -179,4 +179,15 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   if (is_replay || !has_own_cores) variables.emplace_back("OMP_PROC_BIND=false");
 }
 
+void add_output_trace(SubprocessOptions& process, const NodeOptions& options,
+                      const WorkerStart& start) {
+  if (start.replay || options.restart.mode != RestartMode::automatic || !has_other_hosts(options))
+    return;
+  process.environment.push_back(fmt::format("{}=1", kTraceOutputsVariable));
+  // With a setup trap, the library is the command's first code. The node reports an absent program.
+  if (start.setup_trap != SetupTrapMode::none || !find_executable(process.command.front())) return;
+  process.environment.push_back(fmt::format("{}=1", kTraceCommandVariable));
+  process.command.insert(process.command.begin(), get_trial_program());
+}
+
 }  // namespace tidemark

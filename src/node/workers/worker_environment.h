@@ -37,5 +37,9 @@ WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
 // node's running workers.
 void add_worker_environment(SubprocessOptions& process, const NodeOptions& options, Rank rank,
                             uint32_t slot_index, const WorkerStart& start);
+// In a job on several hosts, lets the worker find the files that other processes of its command
+// write on this host's disk. It may put another program before the command.
+void add_output_trace(SubprocessOptions& process, const NodeOptions& options,
+                      const WorkerStart& start);
 
 }  // namespace tidemark

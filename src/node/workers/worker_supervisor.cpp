@@ -74,6 +74,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     worker.wrapper = create_wrapper_monitor(rank, start);
     const std::vector<FileDescriptor> wrapper_ends =
         worker.wrapper->prepare_process(process, files.checkpoint.get());
+    add_output_trace(process, options_, start);
     if (start.replay) {
       add_replay_files(process, files);
       worker.has_replayed = true;

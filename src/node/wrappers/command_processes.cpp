@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <random>
 
+#include "common/subprocess.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -96,7 +97,8 @@ std::vector<ProcessInfo> list_marked_processes(const CommandMark& mark) {
     const bool has_limit = limit->rlim_max == mark.lock_limit;
     if (!has_limit && limit->rlim_max >= mark.lock_limit / 2) return;
     if ((!has_limit || mark.lock_limit < kMinUniqueMark) && !has_entry(process_id)) return;
-    if (auto process = read_process_info(process_id)) processes.push_back(std::move(*process));
+    std::optional<ProcessInfo> process = read_process_info(process_id);
+    if (process && process->name != kTracerProcessName) processes.push_back(std::move(*process));
   });
   return processes;
 }

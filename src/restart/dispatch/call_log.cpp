@@ -29,6 +29,7 @@
 #include "restart/files/path_changes.h"
 #include "restart/files/saved_mappings.h"
 #include "restart/files/scratch_directory.h"
+#include "restart/files/subprocess_outputs.h"
 #include "restart/files/undo_journal.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/image/kernel_state.h"
@@ -218,6 +219,7 @@ std::optional<std::string> prepare_call_checkpoint() {
   const bool has_child = has_child_process();
   check_subprocess_paths();
   if (has_child) return kChildProcessReason;
+  collect_subprocess_outputs();
   // A failure cannot be reported inside save_call_state(), whose caller holds the worker's mutex.
   check_outputs_restored();
   finish_replay();

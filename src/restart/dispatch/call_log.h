@@ -37,6 +37,10 @@ namespace tidemark {
 [[nodiscard]] std::optional<std::string> install_call_filter(
     const CallLogOptions& options, const RankDirectories& directories = {});
 
+// Follows begin_setup_tracking(). The files that the subprocesses of the setup write on this host's
+// disk then count as the rank's outputs.
+void trace_setup_subprocesses();
+
 // The SIGSYS handler. It needs SA_SIGINFO | SA_NODEFER | SA_RESTART, an empty mask and no
 // SA_ONSTACK, and must run outside any LibraryScope of the dispatcher. Cancellation unwinds it.
 // Returns false if the filter did not raise the signal.

@@ -1,7 +1,10 @@
 #include "restart/dispatch/shell_commands.h"
 
 #include <fcntl.h>
+#include <spawn.h>
+#include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 
 #include "interpose/redirection.h"
@@ -13,8 +16,10 @@
 #include "restart/dispatch/live_calls.h"
 #include "restart/dispatch/ordered_outputs.h"
 #include "restart/dispatch/replayed_calls.h"
+#include "restart/files/host_dependency.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/scratch_directory.h"
+#include "restart/files/subprocess_outputs.h"
 #include "restart/files/undo_journal.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/log/attachment.h"
@@ -29,6 +34,15 @@ namespace tidemark {
 namespace {
 
 constinit std::atomic<bool> is_command_running = false;
+constinit bool is_setup_traced = false;
+
+// The attachment of a command's record.
+struct CommandEffects {
+  TreeChanges scratch_changes;
+  OutputChanges output_changes;
+
+  TIDEMARK_FIELDS(scratch_changes, output_changes)
+};
 
 // A shell exits with 128 plus the number of the signal that has ended its last command.
 bool is_ended_by_signal(int status) { return !WIFEXITED(status) || WEXITSTATUS(status) > 128; }
@@ -76,14 +90,16 @@ int record_command(const char* command, CallRecord record) {
   is_deferring_handlers = true;
   check_subprocess_paths();
   const LibraryScope scope;
-  const std::optional<Bytes> scratch_changes = scratch_observer.encode_changes();
+  std::optional<TreeChanges> scratch_changes = scratch_observer.compute_changes();
   if (!log_state.options.end_shell_command() || status < 0 || is_ended_by_signal(status) ||
       has_child_process() || describe_inherited_files() != files || !scratch_changes) {
     stop_log_for_subprocess(reason);
   }
   record.kind = CallRecordKind::call;
   record.result = status;
-  append_record_with_attachment(record, scratch_changes.value_or(Bytes()));
+  const CommandEffects effects{std::move(scratch_changes).value_or(TreeChanges()),
+                               collect_subprocess_outputs()};
+  append_record_with_attachment(record, encode_value(effects));
   replicate_synced_records();
   errno = saved_errno;
   return status;
@@ -99,7 +115,10 @@ int replay_command(const char* command, const CallRecord& expected_record) {
     report_repeated_subprocess();
     return record_command(command, expected_record);
   }
-  repeat_scratch_changes(record);
+  const LibraryScope scope;
+  auto effects = decode_attachment<CommandEffects>(record);
+  repeat_scratch_changes(std::move(effects.scratch_changes));
+  apply_output_changes(effects.output_changes, is_record_omitted());
   return static_cast<int>(record.result);
 }
 
@@ -120,7 +139,46 @@ int run_logged_command(const char* command) {
   return is_replaying() ? replay_command(command, record) : record_command(command, record);
 }
 
+// After the setup, the call filter sees the creation of each process.
+void prepare_setup_subprocess() {
+  if (!is_setup_traced || !is_in_setup()) return;
+  const int saved_errno = errno;
+  trace_setup_subprocess();
+  errno = saved_errno;
+}
+
+pid_t wrap_fork() {
+  prepare_setup_subprocess();
+  return ::fork();
+}
+
+// The child would overwrite any frame of this function.
+[[gnu::naked]] pid_t wrap_vfork() {
+  asm("push %%rax\n"
+      "call %P0\n"
+      "pop %%rax\n"
+      "jmp vfork@PLT"
+      :
+      : "i"(prepare_setup_subprocess));
+}
+
+FILE* wrap_popen(const char* command, const char* mode) {
+  prepare_setup_subprocess();
+  return ::popen(command, mode);  // NOLINT(cert-env33-c,bugprone-command-processor)
+}
+
+template <bool searches_path>
+int wrap_spawn(pid_t* process_id, const char* path, const posix_spawn_file_actions_t* actions,
+               const posix_spawnattr_t* attributes, char* const* arguments,
+               char* const* environment) {
+  prepare_setup_subprocess();
+  return searches_path
+             ? ::posix_spawnp(process_id, path, actions, attributes, arguments, environment)
+             : ::posix_spawn(process_id, path, actions, attributes, arguments, environment);
+}
+
 int wrap_system(const char* command) {
+  if (command != nullptr) prepare_setup_subprocess();
   if (command == nullptr || !is_application_code() || !is_recorded_thread || !is_log_active() ||
       get_real_process_id() != log_state.process_id) {
     return std::system(command);  // NOLINT(cert-env33-c,bugprone-command-processor)
@@ -138,8 +196,18 @@ void report_repeated_subprocess() {
       "it runs a subprocess again, which it may have started before the failure");
 }
 
+void trace_setup_subprocesses() {
+  is_setup_traced = true;
+  redirect_functions({{"system", wrap_system},
+                      {"fork", wrap_fork},
+                      {"vfork", wrap_vfork},
+                      {"popen", wrap_popen},
+                      {"posix_spawn", wrap_spawn<false>},
+                      {"posix_spawnp", wrap_spawn<true>}});
+}
+
 void redirect_system_function() {
-  if (log_state.options.begin_shell_command != nullptr)
+  if (log_state.options.begin_shell_command != nullptr && !is_setup_traced)
     redirect_functions({{"system", wrap_system}});
 }
 

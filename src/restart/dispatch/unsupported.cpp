@@ -19,6 +19,8 @@ bool handle_timestamp_fault(const siginfo_t&, void*) { return false; }
 std::vector<std::byte> take_records() { return {}; }
 void announce_fork() {}
 void finish_fork() {}
+void trace_command() {}
+void trace_setup_subprocesses() {}
 void begin_setup_tracking(bool) {}
 void end_setup_tracking() {}
 void record_displaced_call(long, const SystemCallArguments&) {}

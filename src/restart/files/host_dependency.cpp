@@ -16,6 +16,7 @@
 #include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
 #include "restart/files/local_outputs.h"
+#include "restart/files/subprocess_outputs.h"
 #include "restart/files/used_paths.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/process/program_filters.h"
@@ -29,7 +30,7 @@ constinit FirstReason dependency;
 constinit FirstReason directory_warning;
 // That of a wrapper's children, which execve() has preserved.
 constinit long initial_child_fault_count = 0;
-constinit long setup_process_id = 0;
+constinit std::atomic<long> setup_process_id = 0;
 
 // It grows with each child that the process has waited for.
 long get_child_fault_count() {
@@ -143,7 +144,7 @@ constinit SetupFiles setup_files;
 void track_setup_path(int directory, const char* path, SetupPathUse use) {
   if (use == SetupPathUse::input) {
     // A child may have inherited the mutex of the paths locked.
-    if (get_real_process_id() == setup_process_id) add_used_path(directory, path, FileUse::input);
+    if (is_in_setup()) add_used_path(directory, path, FileUse::input);
     return;
   }
   if (use != SetupPathUse::new_directory) add_used_path(directory, path, FileUse::output);
@@ -192,6 +193,10 @@ void begin_setup_tracking(bool has_earlier_code) {
         FixedMessage("it may have written to this host's disk before it imported tidemark"));
   }
   if (!has_earlier_code) initial_child_fault_count = get_child_fault_count();
+  // The tracer is no subprocess of the program.
+  const long fault_count = get_child_fault_count();
+  SubprocessTracer::end_command_trace();
+  initial_child_fault_count += get_child_fault_count() - fault_count;
   setup_process_id = get_real_process_id();
   set_path_observer(track_setup_path);
   redirect_filter_functions();
@@ -199,9 +204,13 @@ void begin_setup_tracking(bool has_earlier_code) {
 
 void end_setup_tracking() {
   set_path_observer(nullptr);
+  setup_process_id = 0;
+  get_subprocess_tracer().detach_calling_thread();
   setup_files.track_changed_files();
   if (get_child_fault_count() != initial_child_fault_count) add_subprocess_dependency();
 }
+
+bool is_in_setup() { return setup_process_id != 0 && get_real_process_id() == setup_process_id; }
 
 void track_host_dependency(const Call& call) {
   if (log_state.is_detached) return;
@@ -246,6 +255,7 @@ void add_subprocess_dependency() {
 }
 
 void add_initial_dependency() {
+  collect_subprocess_outputs();
   remove_absent_local_outputs();
   const std::optional<FixedMessage> violation = check_working_directory();
   if (!violation) return;

@@ -6,6 +6,8 @@
 
 namespace tidemark {
 
+// Whether the calling process is between begin_setup_tracking() and end_setup_tracking().
+bool is_in_setup();
 // Follows each successful call of the application, live or replayed.
 void track_host_dependency(const Call& call);
 // A checkpoint has a mapping of the file at `path`.

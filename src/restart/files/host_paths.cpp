@@ -16,10 +16,10 @@
 #include "restart/files/local_outputs.h"
 #include "restart/files/path_changes.h"
 #include "restart/files/scratch_directory.h"
+#include "restart/files/subprocess_outputs.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/paths/revalidation.h"
 #include "restart/paths/setup_paths.h"
-#include "restart/paths/subprocess_tracer.h"
 #include "restart/process/translated_calls.h"
 #include "restart/system/library_heap.h"
 #include "restart/system/proc_text.h"
@@ -141,7 +141,10 @@ void HostPaths::restore_state(ReplayMode mode) {
   tracer_.reset_state();
   if (is_on_other_host_) changed_paths.mark_changes_missing();
   const HostIdentity checkpoint_identity = std::exchange(present_identity_, read_host_identity());
-  if (is_on_other_host_ && present_identity_ != checkpoint_identity) mark_outputs_on_earlier_host();
+  if (is_on_other_host_ && present_identity_ != checkpoint_identity) {
+    record_uncollected_outputs();
+    mark_outputs_on_earlier_host();
+  }
   std::erase_if(*shared_volumes_, [this](const auto& volume) {
     return present_identity_.boot_id != first_identity_.boot_id ||
            read_path_identity(volume.first.c_str()) != volume.second;
@@ -310,8 +313,10 @@ void check_host_mapping(const std::string& path) {
   host_paths.report_violation("it", host_paths.check_path(AT_FDCWD, path, PathAccess::read));
 }
 
+bool is_record_omitted() { return host_paths.is_on_other_host(); }
+
 bool is_call_omitted() {
-  return host_paths.is_on_other_host() &&
+  return is_record_omitted() &&
          (is_replaying() || (is_recorded_thread && log_state.is_call_replayed));
 }
 
@@ -332,13 +337,21 @@ bool record_local_change(const PathEntry& entry, PathAccess access, bool is_irre
   return changed_paths.has_irregular_file(entry.path);
 }
 
+SubprocessTracer& get_subprocess_tracer() { return host_paths.get_tracer(); }
+
 void prepare_subprocess_trace() {
-  if (!host_paths.requires_check()) return;
+  if (!host_paths.requires_check()) {
+    if (!host_paths.is_on_other_host() && log_state.options.has_other_hosts &&
+        get_real_process_id() == log_state.process_id) {
+      host_paths.get_tracer().start_tracer(nullptr);
+    }
+    return;
+  }
   for_each_numeric_entry("/proc/self/fd", [](int descriptor) {
     // The listing's own descriptor may get the number of a later file.
     if (S_ISREG(get_descriptor_status(descriptor).status.st_mode)) check_descriptor(descriptor);
   });
-  host_paths.get_tracer().start_tracer(host_paths.get_classifier());
+  host_paths.get_tracer().start_tracer(&host_paths.get_classifier());
 }
 
 void attach_subprocess() { host_paths.get_tracer().attach_calling_process(); }

@@ -13,6 +13,7 @@
 #include "restart/log/process_resource.h"
 #include "restart/paths/path_arguments.h"
 #include "restart/paths/path_walk.h"
+#include "restart/paths/subprocess_tracer.h"
 
 namespace tidemark {
 
@@ -34,12 +35,15 @@ void check_host_path(const Call& call);
 void check_host_paths(long number, const SystemCallArguments& arguments);
 // For a restored mapping of the file at `path`.
 void check_host_mapping(const std::string& path);
+// Returns whether the last consumed record may stem from another host.
+bool is_record_omitted();
 // Follows a successful call. Returns whether it may have had its effect only on an earlier host.
 bool is_call_omitted();
 // Follows a successful change of the host-local `entry`, live or replayed. Returns whether that
 // may be, or may have been, a directory or a symbolic link. `is_irregular` says that it is one.
 bool record_local_change(const PathEntry& entry, PathAccess access, bool is_irregular = false);
 
+SubprocessTracer& get_subprocess_tracer();
 // Precedes the creation of a process.
 void prepare_subprocess_trace();
 // Precedes each trapped call. In a new process it starts the trace.

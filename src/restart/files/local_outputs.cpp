@@ -20,6 +20,9 @@ constinit LocalOutputs* local_outputs = nullptr;
 // The path of an output that a signal handler could not add, because it had interrupted an
 // allocation.
 constinit FirstReason postponed_path;
+// See add_unknown_outputs().
+constinit FirstReason unknown_outputs;
+constinit std::atomic<bool> are_unknown_outputs_on_earlier_host = false;
 // An output has come to be on an earlier host since the last check_local_outputs().
 constinit std::atomic<bool> is_check_due = false;
 
@@ -53,6 +56,11 @@ void add_local_output(std::string_view path, LocalOutput output) {
   });
 }
 
+void add_unknown_outputs(std::string_view reason, bool is_on_earlier_host) {
+  unknown_outputs.set_reason(FixedMessage("{:.400}", reason));
+  if (is_on_earlier_host) are_unknown_outputs_on_earlier_host = is_check_due = true;
+}
+
 void remove_local_outputs(std::string_view path) {
   access_local_outputs([&](LocalOutputs& outputs) {
     const std::string key(path);
@@ -77,6 +85,7 @@ void mark_outputs_on_earlier_host() {
   access_local_outputs([](LocalOutputs& outputs) {
     for (auto& [path, output] : outputs) output.is_on_earlier_host = true;
   });
+  if (unknown_outputs.is_set()) are_unknown_outputs_on_earlier_host = true;
   is_check_due = true;
 }
 
@@ -103,6 +112,12 @@ void check_local_outputs(bool is_exiting) {
         "$TMPDIR)",
         first_path, lost_count > 1 ? fmt::format(", like {} more,", lost_count - 1) : "");
   });
+  if (!reason && are_unknown_outputs_on_earlier_host) {
+    reason = FixedMessage(
+        "it continues on another host, and may have left outputs on the earlier host's disk, "
+        "because its subprocess {}",
+        unknown_outputs.get_text());
+  }
   if (reason) log_state.options.report_unverified_result(reason->get_text());
 }
 

@@ -254,16 +254,13 @@ void repeat_scratch_times() {
 
 ScratchObserver::ScratchObserver() : earlier_tree_(read_scratch_tree()) {}
 
-std::optional<Bytes> ScratchObserver::encode_changes() const {
+std::optional<TreeChanges> ScratchObserver::compute_changes() const {
   const std::optional<ScratchTree> tree = earlier_tree_ ? read_scratch_tree() : std::nullopt;
   if (!earlier_tree_ || !tree) return std::nullopt;
-  const auto changes = tree->compute_changes(*earlier_tree_, kMaxLoggedChangeSize, is_open_file);
-  return changes ? std::optional(encode_value(*changes)) : std::nullopt;
+  return tree->compute_changes(*earlier_tree_, kMaxLoggedChangeSize, is_open_file);
 }
 
-void repeat_scratch_changes(const CallRecord& record) {
-  const LibraryScope scope;
-  auto changes = decode_attachment<TreeChanges>(record);
+void repeat_scratch_changes(TreeChanges changes) {
   for (std::string& path : changes.removed_paths) path = relocate_scratch_path(path);
   for (auto& entry : changes.new_entries) entry.path = relocate_scratch_path(entry.path);
   if (const auto failure = changes.apply_changes()) {

@@ -40,14 +40,14 @@ void repeat_scratch_times();
 class ScratchObserver {
  public:
   ScratchObserver();
-  // Returns the attachment of a record, or nothing if a replay could not repeat the changes.
-  std::optional<Bytes> encode_changes() const;
+  // Returns nothing if a replay could not repeat the changes.
+  std::optional<TreeChanges> compute_changes() const;
 
  private:
   std::optional<ScratchTree> earlier_tree_;
 };
-// For a record with that attachment.
-void repeat_scratch_changes(const CallRecord& record);
+// For the replay of that subprocess.
+void repeat_scratch_changes(TreeChanges changes);
 
 // Its restore replaces the directory's contents with the saved tree.
 ProcessResource& get_scratch_resource();

@@ -37,19 +37,6 @@ struct ImageState {
 ImageState* image_state = nullptr;
 uint64_t image_label = 0;
 
-std::optional<std::string> find_instrumentation() {
-  const bool has_sanitizer = ::dlsym(RTLD_DEFAULT, "__sanitizer_install_malloc_and_free_hooks");
-  ::dlerror();
-  if (has_sanitizer) return "the program uses a sanitizer";
-  if (is_under_valgrind()) return "the program runs under Valgrind";
-  if (read_status_field("TracerPid:", 10) != 0) return "the program runs under a debugger";
-  constexpr int kGetShadowStackStatus = 0x5005;
-  unsigned long shadow_stack_features = 0;
-  call_kernel(SYS_arch_prctl, kGetShadowStackStatus, &shadow_stack_features);
-  if (shadow_stack_features != 0) return "the program uses a shadow stack";
-  return std::nullopt;
-}
-
 void save_process(ImageHeader& header) {
   ImageState& state = *image_state;
   if (!state.kernel_state.save_state()) {
@@ -77,6 +64,19 @@ void restore_process(std::string_view message) {
 }
 
 }  // namespace
+
+std::optional<std::string> find_instrumentation() {
+  const bool has_sanitizer = ::dlsym(RTLD_DEFAULT, "__sanitizer_install_malloc_and_free_hooks");
+  ::dlerror();
+  if (has_sanitizer) return "the program uses a sanitizer";
+  if (is_under_valgrind()) return "the program runs under Valgrind";
+  if (read_status_field("TracerPid:", 10) != 0) return "the program runs under a debugger";
+  constexpr int kGetShadowStackStatus = 0x5005;
+  unsigned long shadow_stack_features = 0;
+  call_kernel(SYS_arch_prctl, kGetShadowStackStatus, &shadow_stack_features);
+  if (shadow_stack_features != 0) return "the program uses a shadow stack";
+  return std::nullopt;
+}
 
 std::optional<std::string> prepare_images() {
   if (auto reason = find_instrumentation()) return reason;

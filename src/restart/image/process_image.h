@@ -37,6 +37,8 @@ inline bool is_library_timer_signal(const siginfo_t& info) {
          reinterpret_cast<uintptr_t>(info.si_value.sival_ptr) == kLibraryTimerValue;
 }
 
+// Returns which sanitizer, debugger or similar tool excludes an image.
+std::optional<std::string> find_instrumentation();
 // Call it once, before the first Mapping or FileDescriptor. Returns the reason why this process can
 // have no image (architecture, sanitizer, kernel, ulimit -n). Otherwise it calls
 // isolate_library_resources().

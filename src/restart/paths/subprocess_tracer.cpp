@@ -1,5 +1,6 @@
 #include "restart/paths/subprocess_tracer.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
@@ -9,6 +10,7 @@
 
 #include <climits>
 #include <csignal>
+#include <cstring>
 
 #include "common/subprocess.h"
 #include "restart/system/proc_files.h"
@@ -21,6 +23,9 @@ constexpr int kAttachSignal = 40;
 // The tracer answers getppid() with this argument by kAttachedResult.
 constexpr long kAttachQuery = 0x7d37'7ace;
 constexpr long kAttachedResult = -EISCONN;
+// With this one, the tracer of a command copies its changes to the address in the second argument,
+// and exits. Any other tracer detaches the calling thread.
+constexpr long kEndQuery = kAttachQuery + 1;
 constexpr timespec kPollInterval{0, 100'000};
 
 constexpr long kTraceOptions = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
@@ -37,6 +42,7 @@ struct alignas(64) TracerMemory {
 };
 
 constinit TracerMemory tracer_memory;
+constinit TracedChanges traced_changes;
 
 // The new process has no exit signal, so only a wait with __WCLONE or __WALL reports it.
 long clone_tracer(void (*function)(SubprocessTracer*), SubprocessTracer* argument) {
@@ -106,15 +112,70 @@ bool is_in_trace_stop(int thread_id) {
   return call_kernel(SYS_ptrace, PTRACE_GETEVENTMSG, thread_id, 0, &message) == 0;
 }
 
+bool is_attached() { return call_kernel(SYS_getppid, kAttachQuery) == kAttachedResult; }
+
+void record_change(int thread_id, int directory, std::string_view path, PathAccess access,
+                   bool follows_link) {
+  PathWalk walk(thread_id, directory, path, follows_link);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    if (entry->is_target) traced_changes.add_entry(*entry, access);
+  }
+}
+
+// The process has made no call that opens them.
+void record_inherited_files(int process_id) {
+  for_each_numeric_entry(FixedMessage("/proc/{}/fd", process_id).get_text(), [&](int descriptor) {
+    struct stat link {};
+    call_kernel(SYS_lstat, FixedMessage("/proc/{}/fd/{}", process_id, descriptor).get_text(),
+                &link);
+    if (descriptor < kFirstLibraryDescriptor && (link.st_mode & S_IWUSR) != 0)
+      record_change(process_id, descriptor, "", PathAccess::update, /*follows_link=*/true);
+  });
+}
+
+bool is_read_only_open(long number, const SystemCallArguments& values) {
+  return (number == SYS_open || number == SYS_openat) &&
+         (values[number == SYS_open ? 1 : 2] & (O_ACCMODE | O_TRUNC)) == O_RDONLY;
+}
+
+// Whether an execution of the file gives privileges, which the kernel denies to a traced process.
+bool is_privileged_program(int thread_id, const PathArgument& argument, std::string_view path) {
+  if (call_kernel(SYS_geteuid) == 0 || call_kernel(SYS_prctl, PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) == 1)
+    return false;
+  PathWalk walk(thread_id, argument.directory, path, argument.follows_link);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    if (!entry->is_target || !S_ISREG(entry->status.st_mode)) continue;
+    return (entry->status.st_mode & (S_ISUID | S_ISGID)) != 0 ||
+           call_kernel(SYS_getxattr, entry->path.data(), "security.capability", nullptr, 0) > 0;
+  }
+  return false;
+}
+
+[[noreturn]] void send_changes_and_exit(int thread_id, uintptr_t address) {
+  const std::span<std::byte> bytes = traced_changes.get_bytes();
+  // The size is first, and must not be there without the entries.
+  for (size_t offset = (bytes.size() + sizeof(long) - 1) / sizeof(long) * sizeof(long);
+       offset != 0;) {
+    offset -= sizeof(long);
+    long word = 0;
+    std::memcpy(&word, bytes.data() + offset, sizeof word);
+    if (call_kernel(SYS_ptrace, PTRACE_POKEDATA, thread_id, address + offset, word) != 0) break;
+  }
+  while (true) call_kernel(SYS_exit, 0);
+}
+
 }  // namespace
 
-void SubprocessTracer::start_tracer(const PathClassifier& classifier) {
+TracedChanges& get_traced_changes() { return traced_changes; }
+
+void SubprocessTracer::start_tracer(const PathClassifier* classifier, TraceScope scope) {
+  classifier_ = classifier;
   // The tracer keeps this mask. A handler on this thread would wait forever below.
   const unsigned long all_signals = ~0UL;
   unsigned long previous_signals = 0;
   call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, &previous_signals, sizeof all_signals);
   if (!is_requested_.exchange(true)) {
-    classifier_ = &classifier;
+    scope_ = scope;
     parent_id_ = get_real_process_id();
     const long result = clone_tracer(run_tracer, this);
     siginfo_t info{};
@@ -134,13 +195,40 @@ void SubprocessTracer::attach_calling_process() {
   if (tracer_id_ <= 0) return;
   const int process_id = get_real_process_id();
   if (process_id == parent_id_ || attached_id_.exchange(process_id) == process_id) return;
-  const auto is_attached = [] { return call_kernel(SYS_getppid, kAttachQuery) == kAttachedResult; };
+  request_attachment(process_id);
+}
+
+void SubprocessTracer::attach_calling_thread() {
+  if (tracer_id_ > 0) request_attachment(get_real_thread_id());
+}
+
+void SubprocessTracer::end_command_trace() {
+  call_kernel(SYS_getppid, kEndQuery, traced_changes.get_bytes().data());
+  // The tracer is a child of this process unless a wrapper has forked.
+  siginfo_t info{};
+  call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | __WCLONE, nullptr);
+}
+
+void SubprocessTracer::detach_calling_thread() {
+  if (tracer_id_ <= 0) return;
+  call_kernel(SYS_getppid, kEndQuery, nullptr);
+  // The setup has forked, and its child continues as the rank.
+  if (get_real_process_id() != parent_id_) reset_state();
+}
+
+void SubprocessTracer::request_attachment(int thread_id) {
   // The children of a traced process are traced too.
   if (is_attached()) return;
   // Under Yama, only an ancestor may attach by default.
   call_kernel(SYS_prctl, PR_SET_PTRACER, tracer_id_.load());
   if (!is_tracer_running()) return;
-  call_kernel(SYS_kill, tracer_id_.load(), kAttachSignal);
+  siginfo_t info{};
+  info.si_code = SI_QUEUE;
+  info.si_pid = thread_id;
+  if (call_kernel(SYS_rt_sigqueueinfo, tracer_id_.load(), kAttachSignal, &info) != 0) {
+    violation_ = FixedMessage("cannot be traced: the limit of pending signals is reached");
+    has_violation_ = true;
+  }
   while (!is_attached() && is_tracer_running()) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
 }
 
@@ -177,6 +265,7 @@ void SubprocessTracer::serve_requests() {
     siginfo_t info{};
     if (call_kernel(SYS_rt_sigtimedwait, &signals, &info, nullptr, sizeof signals) ==
         kAttachSignal) {
+      record_inherited_files(info.si_pid);
       const long result = call_kernel(SYS_ptrace, PTRACE_SEIZE, info.si_pid, 0, kTraceOptions);
       const bool is_traced = call_kernel(SYS_ptrace, PTRACE_INTERRUPT, info.si_pid, 0, 0) == 0;
       if (!is_traced && result != 0 && result != -ESRCH) {
@@ -197,6 +286,12 @@ void SubprocessTracer::handle_stop(int thread_id, int wait_status) {
   const int event = wait_status >> 16;
   if (event == PTRACE_EVENT_STOP && is_stop_signal(signal)) {
     call_kernel(SYS_ptrace, PTRACE_LISTEN, thread_id, 0, 0);
+    return;
+  }
+  const bool has_forked = event >= PTRACE_EVENT_FORK && event <= PTRACE_EVENT_CLONE;
+  if (has_forked && scope_ == TraceScope::subprocesses &&
+      call_kernel(SYS_tgkill, parent_id_, thread_id, 0) == 0) {
+    call_kernel(SYS_ptrace, PTRACE_DETACH, thread_id, 0, 0);
     return;
   }
   if (signal == kSystemCallStop) check_call(thread_id);
@@ -224,26 +319,48 @@ void SubprocessTracer::check_call(int thread_id) {
       static_cast<long>(registers.rdi), static_cast<long>(registers.rsi),
       static_cast<long>(registers.rdx), static_cast<long>(registers.r10),
       static_cast<long>(registers.r8),  static_cast<long>(registers.r9)};
-  if (const int descriptor = find_written_descriptor(number, values); descriptor >= 0)
-    classifier_->record_common_write(thread_id, descriptor);
+  if (number == SYS_getppid && values[0] == kEndQuery) {
+    if (scope_ == TraceScope::command) send_changes_and_exit(thread_id, registers.rsi);
+    call_kernel(SYS_ptrace, PTRACE_DETACH, thread_id, 0, 0);
+    return;
+  }
+  const PathClassifier* const classifier = classifier_;
+  if (const int descriptor = find_written_descriptor(number, values);
+      descriptor >= 0 && classifier != nullptr) {
+    classifier->record_common_write(thread_id, descriptor);
+  }
   const PathArguments arguments(number, values);
-  if (arguments.is_opaque()) {
+  // A wrapper may start a container, which usually has the host's files at the same paths.
+  const bool needs_other_tracer =
+      number == SYS_ptrace || (number == SYS_clone && (values[0] & CLONE_UNTRACED) != 0);
+  if (scope_ == TraceScope::command ? needs_other_tracer : arguments.is_opaque()) {
     exit_with_violation(FixedMessage("makes system call {}, whose paths are unknown", number));
   }
   for (const PathArgument& argument : arguments.get_paths()) {
+    const bool is_execution = number == SYS_execve || number == SYS_execveat;
+    const bool is_change = argument.access > PathAccess::create_directory;
+    if (classifier == nullptr && !is_execution && !is_change) continue;
     const std::optional<std::string_view> path = read_tracee_path(thread_id, argument.address);
-    if (!path && is_in_trace_stop(thread_id)) {
+    if (!path && is_in_trace_stop(thread_id) && scope_ == TraceScope::subprocesses) {
       exit_with_violation(FixedMessage("passes an unreadable path to system call {}", number));
     }
     // The descriptor of a status call was checked when it was opened.
     if (!path || (path->empty() && argument.access == PathAccess::status)) continue;
+    if (is_execution && is_privileged_program(thread_id, argument, *path))
+      exit_with_violation(FixedMessage("executes {:.400}, which has privileges", *path));
     check_path(thread_id, argument.directory, *path, argument.access, argument.follows_link);
+    if (!is_change) continue;
+    record_change(thread_id, argument.directory, *path,
+                  is_read_only_open(number, values) ? PathAccess::update : argument.access,
+                  argument.follows_link);
   }
 }
 
 void SubprocessTracer::check_path(int thread_id, int directory, std::string_view path,
                                   PathAccess access, bool follows_link) {
-  const auto violation = classifier_->check_path(thread_id, directory, path, access, follows_link);
+  const PathClassifier* const classifier = classifier_;
+  if (classifier == nullptr) return;
+  const auto violation = classifier->check_path(thread_id, directory, path, access, follows_link);
   if (violation && is_in_trace_stop(thread_id)) exit_with_violation(*violation);
 }
 

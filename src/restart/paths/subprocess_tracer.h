@@ -1,6 +1,7 @@
-// Checks the paths that a rank's subprocesses use. The tracer is a process of its own, because the
-// program's wait() would take the events of a tracing thread. It shares the rank's memory, but no
-// descriptor, and wait() does not see it. It exits at its first finding, and with the rank.
+// Checks the paths that a rank's subprocesses use, and records those that they or its wrappers
+// change. The tracer is a process of its own, because the program's wait() would take the events of
+// a tracing thread. It shares the rank's memory, but no descriptor, and wait() does not see it. It
+// exits at its first finding, and with the rank.
 #pragma once
 
 #include <atomic>
@@ -8,14 +9,34 @@
 
 #include "restart/log/log_state.h"
 #include "restart/paths/path_classifier.h"
+#include "restart/paths/traced_changes.h"
 
 namespace tidemark {
+
+enum class TraceScope : uint8_t {
+  subprocesses,
+  // The calling process too, which then executes the job's command. The tracer keeps the old
+  // memory, and ends in end_command_trace().
+  command,
+};
+
+// Where the tracer records changes.
+TracedChanges& get_traced_changes();
 
 // Its methods are async-signal-safe.
 class SubprocessTracer {
  public:
   // Precedes the creation of a process, on any thread. `classifier` must never be destroyed.
-  void start_tracer(const PathClassifier& classifier);
+  // Without it, no path is a violation.
+  void start_tracer(const PathClassifier* classifier, TraceScope scope = TraceScope::subprocesses);
+  // For a process without the call filter, whose children cannot attach themselves. Under
+  // TraceScope::subprocesses, the thread is traced only until it has created its next process.
+  void attach_calling_thread();
+  // At the end of the setup. A traced process could have no checkpoint.
+  void detach_calling_thread();
+  // Moves the changes that the tracer of the job's command has recorded, if there is one, to the
+  // empty get_traced_changes().
+  static void end_command_trace();
   // In a new process, before its system calls. Returns once the tracer sees them, or has exited.
   void attach_calling_process();
   // Returns what a subprocess has done outside the classes of paths, or why that is unknown.
@@ -27,13 +48,15 @@ class SubprocessTracer {
   [[noreturn]] static void run_tracer(SubprocessTracer* tracer);
   void serve_requests();
   void handle_stop(int thread_id, int wait_status);
+  void request_attachment(int thread_id);
   void check_call(int thread_id);
   void check_path(int thread_id, int directory, std::string_view path, PathAccess access,
                   bool follows_link);
   [[noreturn]] void exit_with_violation(const FixedMessage& violation);
   bool is_tracer_running() const;
 
-  const PathClassifier* classifier_ = nullptr;
+  std::atomic<const PathClassifier*> classifier_ = nullptr;
+  TraceScope scope_ = TraceScope::subprocesses;
   int parent_id_ = 0;
   std::atomic<bool> is_requested_ = false;
   // It is set once the tracer has closed its descriptors, and negative if there is no tracer.

@@ -297,6 +297,24 @@ OUTPUT_ROWS = [
                       faults=[Fault(point="renamed")]),
     define_output_row("local_output_on_same_host", "The rank has closed a local output, and only "
                       "the worker is killed", "write", "", faults=[Fault(WORKER_KILL)]),
+    define_output_row("local_output_of_command", "A command has replaced it by another file",
+                      "command", launch_modes=[NODE, LAUNCHER]),
+    define_output_row("local_output_of_logged_command", "A command has written it since the last "
+                      "commit", "logged_command"),
+    define_output_row("local_output_of_child", "A child has written it through an inherited "
+                      "descriptor", "child", "input"),
+    define_output_row("local_output_of_setup_children", "Subprocesses of the setup have written it",
+                      "setup_children"),
+    define_output_row("local_output_of_wrapper", "A wrapper has written it", "none",
+                      script="#!/bin/sh\ndate >/srv/local/result\n./solver\n",
+                      launch_modes=[NODE, LAUNCHER]),
+    define_output_row("local_output_before_import", "Python has written it before it loads the "
+                      "library", "none", command=[
+                          "/usr/bin/python3", "-c", "import os; print(7, file=open("
+                          "'/srv/local/result', 'w'), flush=True); os.execv('solver', ['solver'])"]),
+    define_output_row("removed_outputs_of_commands", "A wrapper and a command leave only "
+                      "directories and empty lock files there", "disposable_commands", "",
+                      script="#!/bin/sh\nrm $(mktemp -p /srv/local)\nexec ./solver\n"),
     define_output_row("removed_local_outputs", "The rank has removed its local files, or has them "
                       "in `TMPDIR` or below `.cache`", "disposable", ""),
 ]

@@ -2,7 +2,9 @@
 // uses no local path afterwards. Only its first host has the file "input".
 #include <fcntl.h>
 #include <pthread.h>
+#include <spawn.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include "feature.h"
@@ -41,17 +43,64 @@ static void write_disposable_files(void) {
   write_file("/dev/null", O_WRONLY);
 }
 
+static void run_command(const char* command) { REQUIRE(system(command) == 0); }
+
+static void wait_for_child(pid_t child_id) {
+  int status = 0;
+  REQUIRE(waitpid(child_id, &status, 0) == child_id && status == 0);
+}
+
+// The child writes through a descriptor that the rank has only opened.
+static void update_in_child(void) {
+  const int descriptor = open(DIRECTORY "/input", O_RDWR);
+  const pid_t child_id = fork();
+  if (child_id == 0) _exit(write(descriptor, "seven", 5) == 5 ? 0 : 1);
+  wait_for_child(child_id);
+  REQUIRE(close(descriptor) == 0);
+}
+
+// Each way to create a process takes one step towards the result.
+static void write_in_setup_children(void) {
+  run_command("echo 7 >" DIRECTORY "/1");
+  REQUIRE(pclose(popen("cd " DIRECTORY " && mv 1 2", "r")) == 0);
+  pid_t child_id = fork();
+  if (child_id == 0) _exit(rename(DIRECTORY "/2", DIRECTORY "/3"));
+  wait_for_child(child_id);
+  char* const arguments[] = {"mv", DIRECTORY "/3", DIRECTORY "/4", NULL};
+  REQUIRE(posix_spawnp(&child_id, "mv", NULL, NULL, arguments, NULL) == 0);
+  wait_for_child(child_id);
+  child_id = vfork();
+  if (child_id == 0) _exit(execlp("mv", "mv", DIRECTORY "/4", RESULT_PATH, NULL));
+  wait_for_child(child_id);
+}
+
+static void run_disposable_commands(void) {
+  create_file(PARTIAL_PATH);
+  run_command("cd " DIRECTORY " && rm partial && mkdir -p out && chmod 700 out && chmod 644 input"
+              " && : <>input && echo 7 >out/file && rm out/file && flock lock true"
+              " && echo 7 >$TMPDIR/file && echo 7 >/srv/shared/work/command_output");
+}
+
 void prepare_process(void) {
   const char* rank = getenv("TIDEMARK_RANK");
   if (rank == NULL || strcmp(rank, "1") != 0) return;
   if (is_variant("setup")) create_file(RESULT_PATH);
+  if (is_variant("setup_children")) write_in_setup_children();
   if (is_variant("disposable")) write_disposable_files();
 }
 
 int run_step(int step) {
+  if (tdm_get_rank() == 1 && step == 3 && is_variant("logged_command"))
+    run_command("echo 7 >" RESULT_PATH);
   if (tdm_get_rank() != 1 || step != 1) return 0;
   if (is_variant("write")) create_file(RESULT_PATH);
   if (is_variant("update")) write_file(DIRECTORY "/input", O_RDWR);
+  if (is_variant("command")) {
+    create_file(PARTIAL_PATH);
+    run_command("cd " DIRECTORY " && gzip <partial >result && rm partial");
+  }
+  if (is_variant("child")) update_in_child();
+  if (is_variant("disposable_commands")) run_disposable_commands();
   if (is_variant("directory")) write_directory();
   if (is_variant("disposable")) write_disposable_files();
   if (is_variant("thread")) {

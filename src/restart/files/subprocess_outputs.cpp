@@ -1,0 +1,74 @@
+#include "restart/files/subprocess_outputs.h"
+
+#include <algorithm>
+
+#include "common/file_systems.h"
+#include "restart/descriptors/descriptor_table.h"
+#include "restart/files/host_paths.h"
+#include "restart/files/interface.h"
+#include "restart/files/local_outputs.h"
+#include "restart/image/process_image.h"
+#include "restart/paths/path_classifier.h"
+#include "restart/process/interface.h"
+
+namespace tidemark {
+namespace {
+
+// A checkpoint has the contents of a redirected standard stream.
+bool is_standard_stream(const struct stat& status) {
+  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int stream) {
+    return get_identity(get_descriptor_status(stream).status) == get_identity(status);
+  });
+}
+
+}  // namespace
+
+OutputChanges collect_subprocess_outputs() {
+  OutputChanges result;
+  const bool is_complete =
+      get_traced_changes().take_changes(has_child_process, [&](const PathEntry& entry) {
+        const mode_t mode = entry.status.st_mode;
+        const bool exists = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
+        if (exists && is_standard_stream(entry.status)) return;
+        result.changes.push_back({std::string(entry.path), exists,
+                                  is_host_local_file_system(read_file_system_type(entry))});
+      });
+  if (!is_complete) result.gap_reason = "changes too many paths";
+  if (const auto violation = get_subprocess_tracer().find_violation())
+    result.gap_reason = violation->get_text();
+  apply_output_changes(result, /*is_omitted=*/false);
+  return result;
+}
+
+void apply_output_changes(const OutputChanges& changes, bool is_omitted) {
+  for (const OutputChanges::Change& change : changes.changes) {
+    if (change.exists) {
+      add_local_output(change.path, {change.is_host_local, is_omitted});
+    } else {
+      remove_local_outputs(change.path);
+    }
+  }
+  if (!changes.gap_reason.empty()) add_unknown_outputs(changes.gap_reason, is_omitted);
+}
+
+void record_uncollected_outputs() {
+  if (!get_traced_changes().is_empty())
+    add_unknown_outputs("has run during the checkpoint", /*is_on_earlier_host=*/true);
+  get_traced_changes().clear_entries();
+}
+
+void trace_command() {
+  // A sanitizer's functions need the thread-local storage that the tracer lacks.
+  if (find_instrumentation()) return;
+  get_subprocess_tracer().start_tracer(nullptr, TraceScope::command);
+  get_subprocess_tracer().attach_calling_thread();
+}
+
+void trace_setup_subprocess() {
+  // It also finds a process that is traced already, such as a child.
+  if (find_instrumentation()) return;
+  get_subprocess_tracer().start_tracer(nullptr);
+  get_subprocess_tracer().attach_calling_thread();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "restart/paths/path_arguments.h"
+#include "restart/paths/path_walk.h"
+
+namespace tidemark {
+
+// The paths outside shared file systems that traced processes were about to change, with their
+// earlier states. Only a comparison with the present state shows which of those calls have had an
+// effect. The tracer adds the paths, and the rank takes them. Its storage is zero until it is used.
+class TracedChanges {
+ public:
+  // Precedes a call with `entry` as its target. It neither allocates nor uses thread-local storage.
+  void add_entry(const PathEntry& entry, PathAccess access);
+  bool is_empty() const { return storage_.size == 0; }
+
+  using Visitor = std::function<void(const PathEntry& entry)>;
+  // Calls `visit` with the present entry of each changed path, and forgets all paths. It does
+  // nothing if `may_be_writing` says that a traced process may still be inside a call. Returns
+  // false if some paths have had no room.
+  [[nodiscard]] bool take_changes(bool (*may_be_writing)(), const Visitor& visit);
+  // For a process that cannot compare the paths, because they are on another host.
+  void clear_entries() { storage_.size = storage_.has_overflowed = 0; }
+
+  // The part of this object that has its entries, which may be copied to the same part of an empty
+  // object in another process.
+  std::span<std::byte> get_bytes();
+
+ private:
+  struct Storage {
+    uint64_t size = 0;
+    uint64_t has_overflowed = 0;
+    std::array<char, size_t{4} << 20> entries{};
+  };
+
+  std::atomic<bool> is_locked_ = false;
+  // A command that appends to a few files in a loop needs only one entry for each.
+  std::array<size_t, 256> recent_hashes_{};
+  Storage storage_;
+};
+
+}  // namespace tidemark
