@@ -29,6 +29,8 @@ bool LocalDisks::try_handle_request(Epoch epoch, const PeerRequest& request,
     replicator_.handle_request(*mark, send_reply);
   } else if (const auto* rollback = std::get_if<RollbackRequest>(&request)) {
     run_in_epoch(epoch, std::bind_front(&LocalDisks::roll_back_disk, this, *rollback, send_reply));
+  } else if (const auto* trial = std::get_if<TrialRequest>(&request)) {
+    run_in_epoch(epoch, std::bind_front(&LocalDisks::run_trials, this, *trial, send_reply));
   } else if (const auto* query = std::get_if<DiskQuery>(&request)) {
     run_in_epoch(epoch, std::bind_front(&LocalDisks::answer_query, this, *query, send_reply));
   } else if (const auto* removal = std::get_if<MarkRemoval>(&request)) {
@@ -91,6 +93,15 @@ void LocalDisks::roll_back_disk(const RollbackRequest& request,
   if (!request.needs_rollback || request.stage == ProcessStage::shared_files)
     return start_rollback();
   epoch_recorder_.add_barriers(0, manifest.header.barrier_count, start_rollback);
+}
+
+void LocalDisks::run_trials(const TrialRequest& request,
+                            const PeerCalls::ReplyHandler& send_reply) const {
+  settings_.prepare_processes(
+      {.manifest = decode_manifest(request.manifest_text),
+       .stage = ProcessStage::trial,
+       .restored_paths = request.restored_paths},
+      [send_reply](const ProcessOutcome& outcome) { send_reply(RollbackReply{outcome.error}); });
 }
 
 void LocalDisks::answer_on_disk_thread(uint64_t lineage_id,

@@ -39,6 +39,8 @@ class LocalDisks {
  private:
   void answer_query(const DiskQuery& query, const PeerCalls::ReplyHandler& send_reply);
   void roll_back_disk(const RollbackRequest& request, const PeerCalls::ReplyHandler& send_reply);
+  // With a shared directory too, only its own host can find the files of a rank.
+  void run_trials(const TrialRequest& request, const PeerCalls::ReplyHandler& send_reply) const;
   // Runs `task` once this node is in `epoch`, or never if it is in a later one.
   void run_in_epoch(Epoch epoch, std::function<void()> task);
   // `task` gets the resumed journal of `lineage_id`. Its exception ends the job.

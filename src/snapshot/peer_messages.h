@@ -183,6 +183,13 @@ struct DrainReply {
   TIDEMARK_FIELDS(epoch, error)
 };
 
+// Asks for ProcessStage::trial. Reply: RollbackReply.
+struct TrialRequest {
+  std::string manifest_text;
+  std::vector<std::string> restored_paths;
+  TIDEMARK_FIELDS(manifest_text, restored_paths)
+};
+
 // The next six are for images on the hosts' own disks; see local_journal.h.
 // Reply: DiskSurvey, of the --resume directory. The node verifies the images that it has.
 struct DiskQuery {
@@ -260,7 +267,7 @@ struct PeerError {
 using PeerRequest =
     std::variant<ManifestQuery, PartQuery, PlanRequest, ImageRequest, PublishRequest,
                  SnapshotResult, StopCancellation, CopyPlan, ChunkRequest, DiskQuery,
-                 RollbackRequest, MarkRequest, MarkRemoval, FileQuery, DrainQuery>;
+                 RollbackRequest, MarkRequest, MarkRemoval, FileQuery, DrainQuery, TrialRequest>;
 using PeerReply = std::variant<ManifestList, PartList, ResumePlan, ImageReply, Inventory,
                                Acknowledgement, PeerError, CopyReply, ChunkReply, DiskSurvey,
                                RollbackReply, FileList, DrainReply, CopyErrors>;

@@ -11,6 +11,8 @@ namespace tidemark {
 enum class ProcessStage : uint8_t {
   // Everything, for a shared directory.
   all,
+  // A part of that on each node: restores the images of its ranks on trial.
+  trial,
   // Compares the build, the command and the options.
   job,
   // Plans the rollback of this node's journal, and changes nothing.
@@ -32,6 +34,12 @@ struct ProcessRequest {
   ProcessStage stage = ProcessStage::all;
   // Another disk, present or not, may have records of the files in this node's journal.
   bool has_other_journals = false;
+  // For ProcessStage::trial: the paths that the rollback will restore.
+  std::vector<std::string> restored_paths;
+  // For ProcessStage::all: runs that stage on every member. `on_finished` gets an error, or "".
+  std::function<void(std::vector<std::string> restored_paths,
+                     std::function<void(const std::string& error)> on_finished)>
+      request_trials;
 };
 
 // The first member that is not empty decides.

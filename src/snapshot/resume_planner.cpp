@@ -133,10 +133,22 @@ void ResumePlanner::check_processes() {
         "with --ignore-images",
         reason, errors_));
   }
-  const ProcessRequest request{plan_.manifest_name, manifest_, newest_checksum_, needs_rollback_};
+  ProcessRequest request{plan_.manifest_name, manifest_, newest_checksum_, needs_rollback_};
+  request.request_trials = std::bind_front(&ResumePlanner::request_trials, this);
   const ProcessHandler on_prepared = std::bind_front(&ResumePlanner::handle_outcome, this);
   if (manifest_.is_directory_shared) return settings_.prepare_processes(request, on_prepared);
   local_rollbacks_.emplace_back(calls_, settings_.prepare_processes, request, on_prepared);
+}
+
+void ResumePlanner::request_trials(std::vector<std::string> restored_paths,
+                                   const std::function<void(const std::string&)>& on_finished) {
+  calls_.call_all<RollbackReply>(TrialRequest{plan_.manifest_text, std::move(restored_paths)},
+                                 [on_finished](const std::map<NodeId, RollbackReply>& replies) {
+                                   for (const auto& [node, reply] : replies) {
+                                     if (!reply.error.empty()) return on_finished(reply.error);
+                                   }
+                                   on_finished({});
+                                 });
 }
 
 void ResumePlanner::handle_outcome(const ProcessOutcome& outcome) try {

@@ -53,6 +53,8 @@ class ResumePlanner {
   PartQuery list_missing_parts() const;
   void finish_generation();
   void check_processes();
+  void request_trials(std::vector<std::string> restored_paths,
+                      const std::function<void(const std::string&)>& on_finished);
   void handle_outcome(const ProcessOutcome& outcome);
   bool has_candidate_with_images() const;
   void finish_plan();

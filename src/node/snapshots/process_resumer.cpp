@@ -5,11 +5,6 @@
 #include "node/snapshots/resume_context.h"
 
 namespace tidemark {
-namespace {
-
-constexpr size_t kMaxTrialCount = 4;
-
-}  // namespace
 
 ProcessResumer::ProcessResumer(const DetachedReplay::Context& context,
                                const ResumePoint& resume_point,
@@ -22,8 +17,17 @@ ProcessResumer::ProcessResumer(const DetachedReplay::Context& context,
                            std::move(ownership), std::move(has_lease)}),
       disk_thread_(context.io_context, "--resume " + resume_point.get_directory().string()) {}
 
+void ProcessResumer::handle_configuration(const Configuration& configuration) {
+  cancel_preparation();
+  local_ranks_.clear();
+  for (uint32_t index = 0; index < context_->options.layout.worker_count; ++index) {
+    if (configuration.get_primary(to_shard(Rank{index})) == context_->options.node)
+      local_ranks_.insert(Rank{index});
+  }
+}
+
 void ProcessResumer::cancel_preparation() {
-  trials_.clear();
+  trials_.reset();
   const std::shared_ptr<Preparation> preparation = std::exchange(preparation_, nullptr);
   if (preparation) {
     const std::scoped_lock lock(preparation->mutex);
@@ -55,6 +59,7 @@ void ProcessResumer::run_step(std::function<void(Context&, Preparation&)> task,
 }
 
 void ProcessResumer::prepare_processes(const ProcessRequest& request, ProcessHandler on_prepared) {
+  if (request.stage == ProcessStage::trial) return run_trials(request, std::move(on_prepared));
   preparation_ = std::make_shared<Preparation>();
   preparation_->request = request;
   on_prepared_ = std::move(on_prepared);
@@ -70,8 +75,12 @@ void ProcessResumer::prepare_processes(const ProcessRequest& request, ProcessHan
                                      /*has_other_journals=*/false);
       },
       [this] {
-        started_trial_count_ = preparation_->rollback ? 0 : preparation_->images.images.size();
-        start_trials();
+        if (!preparation_->rollback) return finish_trials({});
+        preparation_->request.request_trials(
+            preparation_->rollback->list_restored_paths(),
+            [this, preparation = std::weak_ptr(preparation_)](const std::string& error) {
+              if (preparation_ && preparation.lock() == preparation_) finish_trials(error);
+            });
       });
 }
 
@@ -94,39 +103,22 @@ void ProcessResumer::prepare_on_local_disks() {
       [this] { finish_preparation({.unverified_reason = preparation_->unverified_reason}); });
 }
 
-void ProcessResumer::start_trials() {
-  const std::vector<RankImage>& images = preparation_->images.images;
-  while (trials_.size() < kMaxTrialCount && started_trial_count_ < images.size())
-    start_trial(images[started_trial_count_++]);
-  if (!trials_.empty()) return;
-  run_step(&Context::roll_back_files,
-           [this] { finish_preparation({.unverified_reason = preparation_->unverified_reason}); });
+void ProcessResumer::run_trials(const ProcessRequest& request, ProcessHandler on_finished) {
+  std::vector<RankImage> images =
+      decode_image_set(request.manifest.processes.value().image_set).images;
+  std::erase_if(images, [&](const RankImage& image) { return !local_ranks_.contains(image.rank); });
+  trials_.emplace(
+      replay_context_, disk_thread_,
+      TrialRestores::Settings{context_->directory, std::move(images), request.restored_paths},
+      [on_finished = std::move(on_finished)](const std::string& error) {
+        on_finished({.error = error});
+      });
 }
 
-void ProcessResumer::start_trial(const RankImage& image) {
-  const Rank rank = image.rank;
-  trials_[rank] = nullptr;
-  const auto files = std::make_shared<ReplayFiles>();
-  // A log may move the files that the checkpoint has open.
-  const ReplaySettings settings{.is_detached = true,
-                                .is_from_snapshot = true,
-                                .checks_files = image.log.size_bytes == 0,
-                                .restored_paths = preparation_->rollback->list_restored_paths()};
-  const auto finish_trial = [this, rank](const ReplayOutcome& outcome) {
-    trials_.erase(rank);
-    if (outcome.error.empty()) return start_trials();
-    finish_preparation({.error = fmt::format("rank {} cannot continue, so no file was changed: {}",
-                                             to_index(rank), outcome.error)});
-  };
-  run_step(
-      [files, checkpoint = image.checkpoint](Context& context, Preparation&) {
-        *files = open_image_files(context.directory, {.checkpoint = checkpoint});
-      },
-      [=, this] {
-        trials_[rank] =
-            std::make_unique<DetachedReplay>(replay_context_, rank, settings, finish_trial);
-        trials_[rank]->start_process(std::move(*files));
-      });
+void ProcessResumer::finish_trials(const std::string& error) {
+  if (!error.empty()) return finish_preparation({.error = error});
+  run_step(&Context::roll_back_files,
+           [this] { finish_preparation({.unverified_reason = preparation_->unverified_reason}); });
 }
 
 void ProcessResumer::finish_preparation(ProcessOutcome outcome) {
@@ -139,13 +131,7 @@ void ProcessResumer::finish_preparation(ProcessOutcome outcome) {
 }
 
 void ProcessResumer::advance_time(ReplayWatchdog::Duration tick) {
-  std::vector<Rank> ranks;
-  ranks.reserve(trials_.size());
-  for (const auto& [rank, trial] : trials_) ranks.push_back(rank);
-  // The end of a trial may remove any of them.
-  for (const Rank rank : ranks) {
-    if (trials_.contains(rank) && trials_.at(rank)) trials_.at(rank)->advance_time(tick);
-  }
+  if (trials_) trials_->advance_time(tick);
 }
 
 void ProcessResumer::lock_journal(Rank rank,

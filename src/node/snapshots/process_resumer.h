@@ -5,6 +5,7 @@
 #include "node/replay/detached_replay.h"
 #include "node/snapshots/journal_ownership.h"
 #include "node/snapshots/stored_runtime.h"
+#include "node/snapshots/trial_restores.h"
 #include "snapshot/file_rollback.h"
 #include "snapshot/resume_planner.h"
 #include "snapshot/resume_point.h"
@@ -13,8 +14,8 @@ namespace tidemark {
 
 // Continues the processes of a snapshot, for one incarnation of a node.
 //
-// The coordinator verifies the images, locks the undo journal, restores each image on trial, and
-// only then rolls the files back. An image then replaces its rank's start in main, until the rank
+// The coordinator verifies the images, locks the undo journal, lets each rank's node restore its
+// image on trial, and only then rolls the files back. An image then replaces its rank's start in main, until the rank
 // has a checkpoint in this job.
 class ProcessResumer {
  public:
@@ -26,8 +27,8 @@ class ProcessResumer {
 
   // See ResumePlanner::Settings.
   void prepare_processes(const ProcessRequest& request, ProcessHandler on_prepared);
-  // At the end of an epoch. No file changes once it has returned, apart from a change in progress.
-  void cancel_preparation();
+  // Ends the previous epoch. No file changes once it has returned, apart from a change in progress.
+  void handle_configuration(const Configuration& configuration);
   void advance_time(ReplayWatchdog::Duration tick);
 
   // Keeps another job from rolling back the files, and then calls `on_locked`, unless
@@ -56,8 +57,10 @@ class ProcessResumer {
   void run_step(std::function<void(Context&, Preparation&)> task,
                 std::function<void()> continuation);
   void prepare_on_local_disks();
-  void start_trials();
-  void start_trial(const RankImage& image);
+  void run_trials(const ProcessRequest& request, ProcessHandler on_finished);
+  // At the coordinator, after the trials of all nodes.
+  void finish_trials(const std::string& error);
+  void cancel_preparation();
   void finish_preparation(ProcessOutcome outcome);
 
   const DetachedReplay::Context replay_context_;
@@ -65,9 +68,9 @@ class ProcessResumer {
   const std::shared_ptr<Context> context_;
   std::shared_ptr<Preparation> preparation_;
   ProcessHandler on_prepared_;
-  // A null entry waits for its files.
-  std::map<Rank, std::unique_ptr<DetachedReplay>> trials_;
-  size_t started_trial_count_ = 0;
+  // The ranks that start on this node in the present epoch.
+  std::set<Rank> local_ranks_;
+  std::optional<TrialRestores> trials_;
   // The continuations of lock_journal() and open_image() have weak references to these.
   std::map<Rank, std::shared_ptr<bool>> starts_;
   DiskThread disk_thread_;

@@ -46,7 +46,7 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
   components_.node_state.job_id = configuration.job_id;
   components_.node_state.cut_barrier_count = 0;
   exporter_.abandon_snapshot();
-  resumer_.cancel_preparation();
+  resumer_.handle_configuration(configuration);
   // The job may have a snapshot from before this node's first epoch.
   if (!std::exchange(has_configuration_, true) &&
       (configuration.epoch != Epoch{1} || !options_.snapshots.resume_directory.empty())) {

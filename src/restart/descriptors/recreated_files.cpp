@@ -15,7 +15,6 @@ namespace {
 // Never destroyed: exit handlers make system calls too.
 constinit const std::string* undo_directory = nullptr;
 constinit std::span<const std::string> restored_paths;
-constinit bool is_in_snapshot_trial = false;
 
 }  // namespace
 
@@ -23,12 +22,7 @@ void set_undo_directory(const std::string& directory) {
   delete std::exchange(undo_directory, new std::string(directory));
 }
 
-void set_restored_paths(const std::vector<std::string>& paths) {
-  restored_paths = paths;
-  is_in_snapshot_trial = true;
-}
-
-bool is_snapshot_trial() { return is_in_snapshot_trial; }
+void set_restored_paths(const std::vector<std::string>& paths) { restored_paths = paths; }
 
 bool is_restored_path(const std::string& path) {
   return std::ranges::any_of(restored_paths, [&](const std::string& restored_path) {

@@ -13,7 +13,5 @@ void set_undo_directory(const std::string& directory);
 bool is_recreated_file(InodeIdentity expected, InodeIdentity present);
 // Whether the file of `path` may be absent until the rollback; see set_restored_paths().
 bool is_restored_path(const std::string& path);
-// Whether set_restored_paths() has been called.
-bool is_snapshot_trial();
 
 }  // namespace tidemark

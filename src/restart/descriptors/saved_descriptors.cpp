@@ -307,11 +307,10 @@ void OpenDescriptors::restore_state(ReplayMode mode) {
 void OpenDescriptors::check_files() const {
   for (const SavedDescriptor& saved : *descriptors_) {
     if (saved.stream >= 0 || saved.is_unlinked || saved.contents || saved.is_unused ||
-        is_scratch_path(saved.location.path) || is_restored_path(saved.location.path)) {
+        is_scratch_path(saved.location.path) ||
+        (is_restored_path(saved.location.path) && !is_on_other_host(saved.location))) {
       continue;
     }
-    // One node runs the trials of all ranks, and this rank may return to the host of its file.
-    if (is_snapshot_trial() && is_on_other_host(saved.location)) continue;
     std::string failure;
     const long opened = open_located_file(saved.location, "", saved.flags, failure);
     if (opened < 0) fail_replay(FixedMessage("{}", failure));
