@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "common/file_digest_table.h"
 #include "common/identifiers.h"
 
 namespace tidemark {
@@ -65,6 +66,7 @@ class PathUseTable {
   bool insert_entry(Entry entry);
   bool has_entry(Entry entry) const;
   bool is_full(PathUseKind kind) const;
+  FileDigestTable& get_file_digests() { return file_digests_; }
   // It is incremented after each insertion by a worker.
   uint64_t get_version() const { return version_; }
   // Calls `function` with the index and the value of each entry.
@@ -97,6 +99,7 @@ class PathUseTable {
   std::atomic<uint64_t> version_ = 0;
   std::array<std::atomic<uint64_t>, 8192> queue_slots_{};
   std::atomic<bool> has_queued_entries_ = false;
+  FileDigestTable file_digests_;
 };
 
 }  // namespace tidemark

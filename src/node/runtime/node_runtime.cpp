@@ -154,6 +154,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
   if (options.restart.mode == RestartMode::automatic) {
     directory_watcher_.emplace(options.restart.common_directories, store_.map_path_use_table(),
                                self_.incarnation);
+    file_hasher_.emplace(options.restart.common_directories, store_.map_path_use_table());
   }
   transport_.disable_automatic_flushes();
   connect_service<Envelope>(Service::protocol,

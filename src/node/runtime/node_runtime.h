@@ -14,6 +14,7 @@
 #include "node/runtime/stop_signal_handler.h"
 #include "node/snapshots/process_snapshots.h"
 #include "node/workers/common_directory_watcher.h"
+#include "node/workers/common_file_hasher.h"
 #include "node/workers/setup_gate.h"
 #include "node/workers/worker_supervisor.h"
 #include "protocol/engine/node_protocol.h"
@@ -164,6 +165,7 @@ class NodeRuntime final : private NodeHost {
                         },
                         [this](const std::string& reason) { end_job(1, reason); }};
   std::optional<CommonDirectoryWatcher> directory_watcher_;
+  std::optional<CommonFileHasher> file_hasher_;
   StatusService status_;
   StopSignalHandler stop_signals_;
   asio::steady_timer tick_timer_;

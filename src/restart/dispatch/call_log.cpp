@@ -315,6 +315,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
     const bool has_host_changed = detect_host_change(committed_records, tail_records);
     append_record({.number = has_host_changed ? kHostChangeNumber : uint16_t{0},
                    .kind = CallRecordKind::discard,
+                   .checksum = read_host_hash(),
                    .result = static_cast<int64_t>(dropped_size)});
   }
   start_revalidation();

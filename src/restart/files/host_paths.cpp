@@ -33,6 +33,9 @@ struct HostIdentity {
   FileIdentity root_directory;
 
   bool operator==(const HostIdentity&) const = default;
+  uint64_t compute_hash() const {
+    return boot_id + (uint64_t{root_directory.device} << 32 ^ root_directory.inode);
+  }
 };
 
 // It is zero for an absent path.
@@ -55,7 +58,10 @@ bool contains_host_change(std::span<const std::byte> records) {
 class HostPaths final : public ProcessResource {
  public:
   void record_first_host(FirstHost first_host);
-  std::optional<std::string> save_state() override { return std::nullopt; }
+  std::optional<std::string> save_state() override {
+    if (has_common_directories_) digests_.update_copy(!is_on_other_host_);
+    return std::nullopt;
+  }
   void restore_state(ReplayMode mode) override;
 
   void record_displaced_start() {
@@ -84,6 +90,14 @@ class HostPaths final : public ProcessResource {
     return !is_on_other_host_ && has_common_directories_ && recorder_.has_table() &&
            get_real_process_id() == log_state.process_id;
   }
+  void set_table(PathUseTable* table, Rank rank) {
+    digests_.set_present_table(table != nullptr ? &table->get_file_digests() : nullptr);
+    recorder_ = {table, rank, &digests_};
+  }
+  bool is_record_omitted() const {
+    return is_on_other_host_ &&
+           !log_state.reader.is_from_host(present_identity_.compute_hash(), is_on_checkpoint_host_);
+  }
   CommonPathRecorder& get_recorder() { return recorder_; }
   const PathClassifier& get_classifier() const { return *classifier_; }
   const PathClassifier& get_predictor() const { return *predictor_; }
@@ -108,10 +122,12 @@ class HostPaths final : public ProcessResource {
   PathClassifier* predictor_ = nullptr;
   // The common directories that have had one identity on all hosts, which have had one boot ID.
   std::map<std::string, FileIdentity>* shared_volumes_ = nullptr;
+  FirstHostDigests digests_;
   CommonPathRecorder recorder_;
   SubprocessTracer tracer_;
   bool has_common_directories_ = false;
   bool is_on_other_host_ = false;
+  bool is_on_checkpoint_host_ = true;
   FirstReason reason_;
   std::atomic<bool> has_reported_ = false;
 };
@@ -139,9 +155,10 @@ void HostPaths::restore_state(ReplayMode mode) {
   is_on_other_host_ &= mode == ReplayMode::attached;
   has_reported_ = false;
   tracer_.reset_state();
-  if (is_on_other_host_) changed_paths.mark_changes_missing();
   const HostIdentity checkpoint_identity = std::exchange(present_identity_, read_host_identity());
-  if (is_on_other_host_ && present_identity_ != checkpoint_identity) {
+  is_on_checkpoint_host_ = present_identity_ == checkpoint_identity;
+  if (is_on_other_host_ && !is_on_checkpoint_host_) {
+    changed_paths.mark_changes_missing();
     record_uncollected_outputs();
     mark_outputs_on_earlier_host();
   }
@@ -240,7 +257,7 @@ void record_first_host(const std::vector<std::string>& common_directories) {
 }
 
 void set_path_use_table(PathUseTable* table, Rank rank) {
-  host_paths.get_recorder() = {table, rank};
+  host_paths.set_table(table, rank);
   set_lock_use_table(table, rank);
 }
 
@@ -313,7 +330,9 @@ void check_host_mapping(const std::string& path) {
   host_paths.report_violation("it", host_paths.check_path(AT_FDCWD, path, PathAccess::read));
 }
 
-bool is_record_omitted() { return host_paths.is_on_other_host(); }
+uint64_t read_host_hash() { return read_host_identity().compute_hash(); }
+
+bool is_record_omitted() { return host_paths.is_record_omitted(); }
 
 bool is_call_omitted() {
   return is_record_omitted() &&

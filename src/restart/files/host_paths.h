@@ -53,6 +53,8 @@ void check_subprocess_paths();
 
 // The `number` of a record of the kind `discard` if the rank has left its first host.
 constexpr uint16_t kHostChangeNumber = 1;
+// Its `checksum`, which identifies the host of the following records.
+uint64_t read_host_hash();
 // Precedes an attached restore with these well-formed records. Returns whether this or any earlier
 // process of the rank has run on another host than its first, whose disk then lacks its changes.
 bool detect_host_change(std::span<const std::byte> committed_records,

@@ -106,6 +106,10 @@ size_t CallRecordReader::apply_discards(std::span<const std::byte> records, size
         throw_malformed_record(size);
       size = *boundary;
       boundaries.erase(boundary + 1, boundaries.end());
+      const bool is_new_host = host_count_ == 0 || record.checksum != last_host_hash_;
+      host_count_ += is_new_host ? 1 : 0;
+      last_host_hash_ = record.checksum;
+      last_host_position_ = is_new_host ? size : std::min(last_host_position_, size);
     } else {
       std::memcpy(records_ + size, records.data(), record.get_total_size());
       size += record.get_total_size();
@@ -121,6 +125,7 @@ size_t CallRecordReader::apply_discards(std::span<const std::byte> records, size
 void CallRecordReader::remove_markers() {
   const size_t committed_size = committed_size_;
   const size_t output_end = output_end_;
+  const size_t last_host_position = last_host_position_;
   size_t size = 0;
   for (size_t position = 0; position < end_;) {
     const CallRecord record = get_record(position);
@@ -134,6 +139,7 @@ void CallRecordReader::remove_markers() {
     position = next_position;
     if (position <= committed_size) committed_size_ = size;
     if (position <= output_end) output_end_ = size;
+    if (position <= last_host_position) last_host_position_ = size;
   }
   end_ = size;
 }

@@ -47,6 +47,14 @@ class CallRecordReader {
   // Whether an intent with `has_output_lock` remains.
   bool ends_in_locked_output() const { return has_locked_intent_ && !is_at_end(); }
 
+  // Whether the last consumed record is known to stem from the host with that hash; see
+  // read_host_hash(). `is_checkpoint_host` says that the log has begun there.
+  bool is_from_host(uint64_t host_hash, bool is_checkpoint_host) const {
+    if (!has_records() || (host_count_ != 0 && last_host_hash_ != host_hash)) return false;
+    return (is_checkpoint_host && host_count_ <= 1) ||
+           (host_count_ != 0 && position_ > last_host_position_);
+  }
+
   // Whether the last loaded record is that of an output.
   bool ends_in_output() const { return ends_in_output_; }
   // Whether the record of an output after the last commit remains.
@@ -90,6 +98,10 @@ class CallRecordReader {
   size_t end_ = 0;
   size_t committed_size_ = 0;
   size_t output_end_ = 0;
+  // The restores in the log have had this many runs of one host. The others describe the last run.
+  size_t host_count_ = 0;
+  uint64_t last_host_hash_ = 0;
+  size_t last_host_position_ = 0;
   const CallRecord* unreplayable_record_ = nullptr;
   bool has_subprocess_marker_ = false;
   bool has_locked_intent_ = false;

@@ -45,9 +45,11 @@ const char* CommonPathRecorder::record_displaced_access(const PathEntry& entry,
   const PathKey key = compute_path_key(entry.path, PathAspect::contents);
   // A replacement must not destroy another process's output.
   bool has_changed = table_->has_entry({key}) && !is_written(key);
+  bool has_differed = false;
   for_each_dependency(entry, access, [&](PathKey dependency, bool is_replaceable) {
     if (is_replaceable && is_written(dependency)) return;
     has_changed |= table_->has_entry({dependency});
+    has_differed = has_differed || (digests_ != nullptr && digests_->has_difference(dependency));
     insert_key(dependency, PathUseKind::dependency);
   });
   // It conflicts with the loss of events on any node.
@@ -55,6 +57,7 @@ const char* CommonPathRecorder::record_displaced_access(const PathEntry& entry,
   if (has_changed || table_->has_entry({kAnyPathKey})) {
     return "which another process may have changed on this host's disk during the job";
   }
+  if (has_differed) return "whose copy in a --common-directory differs from that of its first host";
   // Only a write changes a file that has existed before such an open().
   if (may_change_path(access) && (access != PathAccess::update || entry.status.st_size == 0))
     record_write(entry, access);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/path_use_table.h"
+#include "restart/paths/first_host_digests.h"
 #include "restart/paths/path_arguments.h"
 #include "restart/paths/path_walk.h"
 
@@ -12,7 +13,9 @@ namespace tidemark {
 class CommonPathRecorder {
  public:
   CommonPathRecorder() = default;
-  CommonPathRecorder(PathUseTable* table, Rank rank) : table_(table), rank_(rank) {}
+  // `digests` may be null. Otherwise a displaced rank must not depend on their differences.
+  CommonPathRecorder(PathUseTable* table, Rank rank, const FirstHostDigests* digests = nullptr)
+      : table_(table), rank_(rank), digests_(digests) {}
 
   // The other methods require it.
   bool has_table() const { return table_ != nullptr; }
@@ -30,6 +33,7 @@ class CommonPathRecorder {
 
   PathUseTable* table_ = nullptr;
   Rank rank_{};
+  const FirstHostDigests* digests_ = nullptr;
 };
 
 }  // namespace tidemark

@@ -184,6 +184,27 @@ COMMON_ROWS = [
 ]
 
 
+def define_difference_row(name, description, command, use="read", outcome=UNVERIFIED):
+    """Returns a row in which `command` changes the first host's common directory before the job."""
+    cause = "" if outcome == EXACT else "/srv/local/files.*differs from that of its first host"
+    return define_common_row(name, description, use, outcome, cause,
+                             host_setup=f'{LOCAL_FILES}\n[ "$HOST_INDEX" != 1 ] || {command}')
+
+
+DIFFERENCE_ROWS = [
+    define_difference_row("differing_common_input", "The copies of a common input have differed "
+                          "from the start", "seq 9 | tac >input"),
+    define_difference_row("differing_open_common_input", "Such a file stays open",
+                          "seq 9 | tac >input", "descriptor"),
+    define_difference_row("differing_input_of_command", "A subprocess reads it",
+                          "seq 9 | tac >input", "command"),
+    define_difference_row("differing_common_listing", "The rank lists a common directory that has "
+                          "another name on its first host", "touch other", "listing"),
+    define_difference_row("unused_common_difference", "The copies differ only in files that the "
+                          "rank does not use", "seq 3 | tee other >script", outcome=EXACT),
+]
+
+
 def define_change_row(name, description, variant, outcome=UNVERIFIED):
     """Returns a row for the feature common_changes.c."""
     return Row(name, description, outcome,
@@ -268,6 +289,9 @@ FOREIGN_ROWS = [
     define_foreign_row("common_inputs_and_outputs", "Each rank runs `mkdir -p`, and writes, reads "
                        "and removes its own files beside a common input", "outputs", cause="",
                        faults=TWO_FAULTS[:1]),
+    define_foreign_row("common_output_on_second_host", "The rank writes such a file on its second "
+                       "host, and only the worker is killed before it reads that", "late_output",
+                       cause="", faults=[Fault(point="output2"), Fault(WORKER_KILL, "output4")]),
     define_foreign_row("kept_common_outputs", "Each rank keeps such files", "kept_outputs",
                        "output /srv/local/files/output/1.1, like 1 more, is only on the earlier",
                        faults=TWO_FAULTS[:1]),
@@ -358,5 +382,5 @@ SUBPROCESS_ROWS = [
                      "`tdm_finalize_worker`", "after_finalization", cause=CHILD_CAUSE),
 ]
 
-ROWS = (SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + CHANGE_ROWS + FOREIGN_ROWS + OUTPUT_ROWS +
-        SUBPROCESS_ROWS)
+ROWS = (SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + DIFFERENCE_ROWS + CHANGE_ROWS + FOREIGN_ROWS +
+        OUTPUT_ROWS + SUBPROCESS_ROWS)

@@ -2,6 +2,8 @@
 # A command of rank 1 has written an output on its host's own disk when that host is lost. In the control, another host is lost.
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/own_disks.sh"
+# Only a job with several addresses traces its subprocesses.
+host_list=127.0.0.1,127.0.0.2,127.0.0.3
 build_program "$source_directory/program.c"
 run_job_with_lost_host "$([[ $mode == control ]] && echo 2 || echo 1)" -- ./program
 grep -qs 'depth 3' disk-*/result && finish_test 0 "PASS: the output exists"

@@ -13,7 +13,7 @@ run_job_with_lost_host() {
   local index
   for index in 0 1 2; do
     unshare --mount sh -c 'mount --bind "boot-id-$0" /proc/sys/kernel/random/boot_id && mount --bind "disk-$0" local && exec "$@"' \
-      $index setsid tidemark node --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --node-index $index --run-directory run \
+      $index setsid tidemark node --hosts "${host_list:-127.0.0.1,127.0.0.1,127.0.0.1}" --node-index $index --run-directory run \
       "${@:2}" </dev/null >>job.log 2>&1 &
     process_ids+=($!)
   done

@@ -62,6 +62,8 @@ static int run_other_rank(int step) {
 int run_step(int step) {
   if (is_variant("outputs") || is_variant("kept_outputs")) return write_output(step);
   if (tdm_get_rank() != 1) return run_other_rank(step);
+  if (is_variant("late_output") && step >= 4)
+    return step == 4 ? write_rank(DIRECTORY "/result") : read_first_byte(DIRECTORY "/result");
   if (step == 1) REQUIRE(system(get_command()) == 0);
   if (step != 5) return 0;
   if (is_variant("listing")) return count_entries();

@@ -1,0 +1,42 @@
+// The state of the common directories on a node's host when that node started. The table is in the
+// shared memory of the node and its workers. A rank keeps a copy of that of its first host, and
+// compares the two on another host. Its functions are lock-free and async-signal-safe.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <span>
+
+namespace tidemark {
+
+enum class PathKey : uint64_t;
+
+struct FileDigest {
+  // The node has not read the file yet. It replaces this value atomically.
+  static constexpr uint64_t kPendingHash = 0;
+
+  PathKey key{};
+  // Of the type and the size, of a link's target, or of a directory's names.
+  uint64_t status_hash = 0;
+  uint64_t contents_hash = kPendingHash;
+};
+
+// `digests` are sorted by their keys. Returns null if `key` is absent.
+inline const FileDigest* find_file_digest(std::span<const FileDigest> digests, PathKey key) {
+  const auto digest = std::ranges::lower_bound(digests, key, {}, &FileDigest::key);
+  return digest != digests.end() && digest->key == key ? &*digest : nullptr;
+}
+
+struct FileDigestTable {
+  // A full table has the lowest keys.
+  static constexpr size_t kMaxCount = 250'000;
+
+  std::span<const FileDigest> get_digests() const { return std::span(digests).first(count); }
+
+  // Only the hashes of the contents change once a worker has started.
+  uint64_t count = 0;
+  std::array<FileDigest, kMaxCount> digests{};
+};
+
+}  // namespace tidemark
