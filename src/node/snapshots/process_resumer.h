@@ -15,8 +15,8 @@ namespace tidemark {
 // Continues the processes of a snapshot, for one incarnation of a node.
 //
 // The coordinator verifies the images, locks the undo journal, lets each rank's node restore its
-// image on trial, and only then rolls the files back. An image then replaces its rank's start in main, until the rank
-// has a checkpoint in this job.
+// image on trial, and only then rolls the files back. An image then replaces its rank's start in
+// main, until the rank has a checkpoint in this job.
 class ProcessResumer {
  public:
   // `has_lease` is called on another thread, only while this object exists.

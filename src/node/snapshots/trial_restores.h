@@ -6,7 +6,8 @@
 
 namespace tidemark {
 
-// Restores images of a snapshot on trial, a few at a time. Its processes are killed with this object.
+// Restores images of a snapshot on trial, a few at a time. Its processes are killed with this
+// object.
 class TrialRestores {
  public:
   struct Settings {

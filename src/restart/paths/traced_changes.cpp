@@ -69,9 +69,8 @@ bool TracedChanges::take_changes(bool (*may_be_writing)(), const Visitor& visit)
       call_kernel(SYS_lstat, entry.path.data(), &entry.status);
       entry.existing_size = entry.path.rfind('/');
       // Programs create their lock files with O_RDWR or O_RDONLY, and leave them empty.
-      const bool is_lock_file = header.access == PathAccess::update &&
-                                header.version.size == 0 && S_ISREG(entry.status.st_mode) &&
-                                entry.status.st_size == 0;
+      const bool is_lock_file = header.access == PathAccess::update && header.version.size == 0 &&
+                                S_ISREG(entry.status.st_mode) && entry.status.st_size == 0;
       if (get_file_version(entry.status) != header.version && !is_lock_file) visit(entry);
     }
     is_complete = storage_.has_overflowed == 0;

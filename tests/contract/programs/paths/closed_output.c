@@ -76,7 +76,8 @@ static void write_in_setup_children(void) {
 
 static void run_disposable_commands(void) {
   create_file(PARTIAL_PATH);
-  run_command("cd " DIRECTORY " && rm partial && mkdir -p out && chmod 700 out && chmod 644 input"
+  run_command("cd " DIRECTORY
+              " && rm partial && mkdir -p out && chmod 700 out && chmod 644 input"
               " && : <>input && echo 7 >out/file && rm out/file && flock lock true"
               " && echo 7 >$TMPDIR/file && echo 7 >/srv/shared/work/command_output");
 }
