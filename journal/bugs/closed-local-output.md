@@ -20,7 +20,10 @@ The same work found that the last replayed call counted as a change on the new h
 - `numba_cache_makes_restart_unverified`: below `__pycache__`, only names with `.pyc` were disposable. Now all are. The script writes such a file from C, so it needs no Numba.
 - `removed_local_file_is_called_lost`: the replay resolved a relative `unlink` without the directory that only the lost host had. It now also removes the logged absolute path from the table.
 
-**Remaining.** The outputs of subprocesses and wrappers, and those under `--restart phases`, are not seen: `local_output_of_subprocess_is_lost`.
+- `common_output_on_second_host` (a contract row, from reading): after a worker kill on a second host, each replayed call and each change in the checkpoint counted as one of an earlier host. The record of a restore now has
+  its host's identity, so the replay knows from where on the log stems from the present host.
+
+**Other processes** have [their own entry](local-output-of-subprocess.md).
 
 **Cost.** A job that keeps outputs in a common directory ends with 1 after a restart on another host, where it ended with 0. The first write through each descriptor walks its path once,
 also on a shared file system, and each local output takes its path in the rank's memory. Neither was timed.

@@ -8,3 +8,9 @@ old program, and must be unverified with the names of those outputs as its first
 
 **Review,** by reading, by the developer of the rollback (a model). The old row was wrong: it required status 0 with lost outputs, which is that bug. The pair is as strict. The exact row keeps the fault and
 every call, and the other adds the names. A later, false cause in the job that keeps its files would go unnoticed, but the exact row makes the same uses of the common directory.
+
+## Outputs of other processes
+
+- `local_output_of_subprocess_is_lost` gives its three hosts three addresses instead of one. A job with one address cannot lose a disk without losing all nodes, and does not pay for the tracer. The script still fails on the earlier code.
+- The row `tee_file_on_local_disk` accepts a second cause, which names the same file. The rank now reports its wrapper's output, and may do so before the node's `tee` does.
+- `trial_refuses_open_output_on_own_host` has moved its program and functions to `support/open_local_logs.*`, and also waits for the other two nodes.

@@ -1,0 +1,14 @@
+#!/bin/bash
+# The copies of a common input of 1 TiB differ in their first byte, and rank 1's host is lost before its node has read that
+# file. In the control they are equal.
+source "$(dirname "$0")/../support/common.sh"
+source "$support_directory/own_disks.sh"
+build_program "$source_directory/../differing_common_input_changes_result/program.c"
+for index in 0 2; do echo "$([[ $mode == control ]] && echo 1 || echo 2)" >disk-$index/input; done
+echo 1 >disk-1/input
+truncate --size 1T disk-*/input
+run_job_with_lost_host 1 --common-directory "$PWD/local" -- ./program
+((job_status != 0)) && grep -q 'local/input' job.log && finish_test 0 "PASS: the job names the input"
+((job_status == 0)) || finish_test 2 "NOT REACHED: the job has ended with $job_status"
+grep -qx 'RESULT 1' job.log && finish_test 0 "PASS: the result is that of an undisturbed job"
+finish_test 1 "BUG: the rank has read another host's input, with status 0"
