@@ -335,7 +335,7 @@ OUTPUT_ROWS = [
     define_output_row("local_output_before_import", "Python has written it before it loads the "
                       "library", "none", command=[
                           "/usr/bin/python3", "-c", "import os; print(7, file=open("
-                          "'/srv/local/result', 'w'), flush=True); os.execv('solver', ['solver'])"]),
+                          "'/srv/local/result', 'w'), flush=True); os.execl('solver', 'solver')"]),
     define_output_row("removed_outputs_of_commands", "A wrapper and a command leave only "
                       "directories and empty lock files there", "disposable_commands", "",
                       script="#!/bin/sh\nrm $(mktemp -p /srv/local)\nexec ./solver\n"),
