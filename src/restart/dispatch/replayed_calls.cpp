@@ -17,6 +17,7 @@
 #include "restart/files/kept_directories.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/replayed_outputs.h"
 #include "restart/files/scratch_directory.h"
 #include "restart/log/attachment.h"
 #include "restart/log/expected_record.h"
@@ -285,6 +286,7 @@ long replay_call(const Call& call) {
   count_stream_bytes(call, record.stream, record.result);
   log_state.reader.consume_record();
   log_state.is_call_replayed = true;
+  if (!log_state.is_detached && record.result >= 0) repeat_output_change(call, record);
   repeat_scratch_times();
   return record.result;
 }

@@ -16,6 +16,7 @@
 #include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
 #include "restart/files/local_outputs.h"
+#include "restart/files/replayed_outputs.h"
 #include "restart/files/subprocess_outputs.h"
 #include "restart/files/used_paths.h"
 #include "restart/paths/path_classifier.h"
@@ -57,12 +58,15 @@ bool is_host_local_entry(const PathEntry& entry) {
 }
 
 // What a call does to the table of local_outputs.h.
-enum class OutputChange : uint8_t { none, addition, removal };
+enum class OutputChange : uint8_t { none, addition, removal, attributes };
 
 // `is_first` tells the source of a rename or link from its target.
 OutputChange get_output_change(const Call& call, PathAccess access, bool is_first) {
   // Fortran also opens its inputs for an update, so only a write makes such a file an output.
-  if (access != PathAccess::replace && access != PathAccess::change) return OutputChange::none;
+  if ((access != PathAccess::replace && access != PathAccess::change) ||
+      is_output_change_repeated()) {
+    return OutputChange::none;
+  }
   if (call.effect == Effect::remove_path) {
     const bool is_exchange =
         call.number == SYS_renameat2 && (call.arguments[4] & RENAME_EXCHANGE) != 0;
@@ -70,7 +74,7 @@ OutputChange get_output_change(const Call& call, PathAccess access, bool is_firs
   }
   const bool is_output = call.effect == Effect::open || call.effect == Effect::create_path ||
                          call.number == SYS_truncate;
-  return is_output ? OutputChange::addition : OutputChange::none;
+  return is_output ? OutputChange::addition : OutputChange::attributes;
 }
 
 // See record_local_change() for `is_irregular` and the result.
@@ -82,7 +86,10 @@ bool track_change(int directory, const char* path, PathAccess access, bool follo
     const long type = read_file_system_type(*entry);
     if (is_shared_file_system(type)) continue;
     if (output_change == OutputChange::removal) remove_local_outputs(entry->path);
-    if (output_change == OutputChange::addition)
+    // A copy would lack the new attributes.
+    if (output_change == OutputChange::addition ||
+        (output_change == OutputChange::attributes && is_call_omitted() &&
+         find_output_copy(entry->path)))
       add_local_output(entry->path, {is_host_local_file_system(type), is_call_omitted()});
     if (!is_host_local_file_system(type)) continue;
     dependency.set_reason(FixedMessage("it may have changed {} on this host's disk",
@@ -180,9 +187,11 @@ void track_write(int descriptor) {
   DescriptorState& state = get_descriptor_state(descriptor);
   // A checkpoint has the contents of a redirected standard stream.
   if (descriptor < 3 || std::exchange(state.has_tracked_write, true)) return;
+  if (is_output_change_repeated() && state.earlier_host_path != nullptr) return;
   if (state.earlier_host_path != nullptr && is_call_omitted())
     return add_local_output(*state.earlier_host_path, {.is_on_earlier_host = true});
-  track_change(descriptor, "", PathAccess::change, /*follows_link=*/false, OutputChange::addition);
+  track_change(descriptor, "", PathAccess::change, /*follows_link=*/false,
+               is_output_change_repeated() ? OutputChange::none : OutputChange::addition);
 }
 
 }  // namespace

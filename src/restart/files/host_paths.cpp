@@ -15,6 +15,7 @@
 #include "restart/files/interface.h"
 #include "restart/files/local_outputs.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/replayed_outputs.h"
 #include "restart/files/scratch_directory.h"
 #include "restart/files/subprocess_outputs.h"
 #include "restart/paths/path_classifier.h"
@@ -59,6 +60,7 @@ class HostPaths final : public ProcessResource {
  public:
   void record_first_host(FirstHost first_host);
   std::optional<std::string> save_state() override {
+    if (log_state.options.has_other_hosts) save_output_copies();
     if (has_common_directories_) digests_.update_copy(!is_on_other_host_);
     return std::nullopt;
   }
@@ -258,6 +260,7 @@ void record_first_host(const std::vector<std::string>& common_directories) {
 
 void set_path_use_table(PathUseTable* table, Rank rank) {
   host_paths.set_table(table, rank);
+  set_output_table(table);
   set_lock_use_table(table, rank);
 }
 

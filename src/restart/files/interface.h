@@ -32,7 +32,7 @@ std::optional<std::string> find_host_dependency();
 // /work, which ...". There is then a host dependency too.
 std::optional<std::string> find_directory_warning();
 // Marks the result as unverified if the rank has left an output on an earlier host; see
-// local_outputs.h. One in a common directory counts only if `is_exiting`, because the rank may
+// local_outputs.h. One with a copy is created if `is_exiting`. One in a common directory counts only if `is_exiting`, because the rank may
 // replace it until then. Precedes each commit and a successful exit. Thread-safe.
 void check_local_outputs(bool is_exiting);
 // The writable shared mappings that save_call_state() has found no other process to have.

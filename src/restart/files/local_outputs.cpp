@@ -20,6 +20,9 @@ constinit LocalOutputs* local_outputs = nullptr;
 // The path of an output that a signal handler could not add, because it had interrupted an
 // allocation.
 constinit FirstReason postponed_path;
+constinit PathUseTable* output_table = nullptr;
+// A file that this rank has changed after another one had created it from a copy.
+constinit FirstReason replaced_copy_path;
 // See add_unknown_outputs().
 constinit FirstReason unknown_outputs;
 constinit std::atomic<bool> are_unknown_outputs_on_earlier_host = false;
@@ -44,15 +47,34 @@ bool is_disposable_path(const std::string& path) {
          path.find("/__pycache__/") != std::string::npos;
 }
 
+// It differs from the keys of all paths, which are absolute.
+PathUseTable::Entry get_creation_entry(std::string_view path) {
+  return {compute_path_key(fmt::format("copy of {}", path), PathAspect::contents)};
+}
+
+// Another rank of this node, which may outlive this one, must not replace the file unnoticed.
+bool create_output(const std::string& path, const OutputCopy& copy) {
+  return output_table != nullptr && output_table->insert_entry(get_creation_entry(path)) &&
+         copy.create_file(path);
+}
+
 }  // namespace
+
+void set_output_table(PathUseTable* table) { output_table = table; }
 
 void add_local_output(std::string_view path, LocalOutput output) {
   if (is_inside_library_heap()) postponed_path.set_reason(FixedMessage("{}", path));
   access_local_outputs([&](LocalOutputs& outputs) {
     std::string key(path);
     if (is_disposable_path(key)) return;
-    outputs[std::move(key)] = output;
-    if (output.is_on_earlier_host) is_check_due = true;
+    if (output.is_on_earlier_host) {
+      is_check_due = true;
+    } else if (output_table != nullptr && output_table->has_entry(get_creation_entry(path))) {
+      replaced_copy_path.set_reason(FixedMessage("{:.400}", path));
+    }
+    LocalOutput& entry = outputs[std::move(key)];
+    if (entry.copy && entry.copy != output.copy) entry.copy->invalidate_contents();
+    entry = std::move(output);
   });
 }
 
@@ -68,6 +90,47 @@ void remove_local_outputs(std::string_view path) {
     // '0' is the character after '/'.
     outputs.erase(outputs.lower_bound(key + '/'), outputs.lower_bound(key + '0'));
   });
+}
+
+bool rename_local_output(const std::string& source, const std::string& target) {
+  std::shared_ptr<OutputCopy> copy = find_output_copy(source);
+  if (!copy) return false;
+  remove_local_outputs(source);
+  // A descriptor may still refer to the file that the call has replaced.
+  remove_local_outputs(target);
+  add_local_output(target, {.is_on_earlier_host = true, .copy = std::move(copy)});
+  return true;
+}
+
+std::shared_ptr<OutputCopy> find_output_copy(std::string_view path) {
+  std::shared_ptr<OutputCopy> copy;
+  access_local_outputs([&](const LocalOutputs& outputs) {
+    if (const auto entry = outputs.find(std::string(path)); entry != outputs.end())
+      copy = entry->second.copy;
+  });
+  return copy;
+}
+
+std::vector<std::shared_ptr<OutputCopy>> update_output_copies() {
+  constexpr size_t kMaxFailureCount = 16;
+  std::vector<std::shared_ptr<OutputCopy>> copies;
+  access_local_outputs([&](LocalOutputs& outputs) {
+    // One output without a copy makes a restart elsewhere unverified, so a few end the attempts.
+    size_t failure_count = 0;
+    for (auto& [path, output] : outputs) {
+      if (output.is_on_earlier_host || !output.is_host_local) continue;
+      if (!output.copy && failure_count >= kMaxFailureCount) continue;
+      if (!output.copy) output.copy = std::make_shared<OutputCopy>();
+      output.copy->read_file(path);
+      if (output.copy->is_valid()) {
+        copies.push_back(output.copy);
+      } else {
+        output.copy.reset();
+        ++failure_count;
+      }
+    }
+  });
+  return copies;
 }
 
 void remove_absent_local_outputs() {
@@ -90,7 +153,14 @@ void mark_outputs_on_earlier_host() {
 }
 
 void check_local_outputs(bool is_exiting) {
-  if (!log_state.is_restored || log_state.is_detached) return;
+  if (log_state.is_detached) return;
+  if (replaced_copy_path.is_set()) {
+    const FixedMessage reason("it changes {}, where a rank from another host has stored its output",
+                              replaced_copy_path.get_text());
+    replaced_copy_path.clear_reason();
+    log_state.options.report_unverified_result(reason.get_text());
+  }
+  if (!log_state.is_restored) return;
   // The remaining records may remove an output.
   if (!is_exiting && (is_replaying() || !is_check_due.exchange(false))) return;
   std::optional<FixedMessage> reason;
@@ -102,6 +172,10 @@ void check_local_outputs(bool is_exiting) {
       if (!output.is_on_earlier_host) continue;
       if (!output.is_host_local && is_common_path(path)) continue;
       if (is_on_shared_volume(path)) continue;
+      if (output.copy && output.copy->is_valid() &&
+          (!is_exiting || create_output(path, *output.copy))) {
+        continue;
+      }
       is_final = is_final || !is_common_path(path);
       if (lost_count++ == 0) first_path = path.c_str();
     }

@@ -295,6 +295,15 @@ std::vector<PathChange> list_path_changes() {
   return changes;
 }
 
+std::optional<PathChange> find_logged_rename(const Call& call, const CallRecord& record) {
+  if (!is_rename_call(call) || record.data_size == 0 ||
+      (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_EXCHANGE) != 0)) {
+    return std::nullopt;
+  }
+  auto attachment = decode_attachment<PathAttachment>(record);
+  return PathChange{&record, std::move(attachment.source), std::move(attachment.target)};
+}
+
 std::vector<RemovedInput> list_removed_inputs() {
   std::vector<RemovedInput> inputs;
   for (const CallRecord* record : log_state.reader.list_path_records()) {

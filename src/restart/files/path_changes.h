@@ -35,6 +35,8 @@ void finish_interval_paths();
 
 // The renames and links among the loaded records.
 std::vector<PathChange> list_path_changes();
+// Returns nothing unless the call is a rename() that exchanges nothing.
+std::optional<PathChange> find_logged_rename(const Call& call, const CallRecord& record);
 std::vector<RemovedInput> list_removed_inputs();
 // Follows the replay of a successful output. Rebuilds the files that it has unlinked, and opens
 // those to which it has given a first name. For an intent, it returns the attachment of the result.

@@ -4,10 +4,12 @@
 
 #include "common/file_systems.h"
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/scratch_root.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
 #include "restart/files/local_outputs.h"
 #include "restart/image/process_image.h"
+#include "restart/log/path_lock.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/process/interface.h"
 
@@ -19,6 +21,17 @@ bool is_standard_stream(const struct stat& status) {
   return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int stream) {
     return get_identity(get_descriptor_status(stream).status) == get_identity(status);
   });
+}
+
+std::shared_ptr<OutputCopy> create_copy(const OutputChanges::Change& change) {
+  if (!change.contents) return nullptr;
+  auto copy = std::make_shared<OutputCopy>();
+  const iovec segment{const_cast<std::byte*>(change.contents->data()), change.contents->size()};
+  run_with_path_lock([&] {
+    copy->reset_contents(change.permissions);
+    copy->write_contents({&segment, 1}, segment.iov_len, 0);
+  });
+  return copy;
 }
 
 }  // namespace
@@ -40,10 +53,32 @@ OutputChanges collect_subprocess_outputs() {
   return result;
 }
 
+void add_output_contents(OutputChanges& changes) {
+  int64_t remaining_size = int64_t{1} << 20;
+  run_with_path_lock([&] {
+    for (OutputChanges::Change& change : changes.changes) {
+      struct stat status {};
+      if (!change.exists || !change.is_host_local || is_scratch_path(change.path) ||
+          call_kernel(SYS_lstat, change.path.c_str(), &status) != 0 ||
+          status.st_size > remaining_size) {
+        continue;
+      }
+      OutputCopy copy;
+      copy.read_file(change.path);
+      if (!copy.is_valid()) continue;
+      remaining_size -= copy.get_size();
+      const auto bytes = std::make_shared<std::vector<std::byte>>(copy.get_bytes());
+      change.permissions = status.st_mode & ALLPERMS;
+      change.contents = Bytes(bytes, *bytes);
+    }
+  });
+}
+
 void apply_output_changes(const OutputChanges& changes, bool is_omitted) {
   for (const OutputChanges::Change& change : changes.changes) {
     if (change.exists) {
-      add_local_output(change.path, {change.is_host_local, is_omitted});
+      add_local_output(change.path,
+                       {change.is_host_local, is_omitted, is_omitted ? create_copy(change) : nullptr});
     } else {
       remove_local_outputs(change.path);
     }

@@ -2,9 +2,11 @@
 // local_outputs.h, in a job on several hosts.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/bytes.h"
 #include "common/fields.h"
 
 namespace tidemark {
@@ -17,7 +19,11 @@ struct OutputChanges {
     // See LocalOutput.
     bool is_host_local = true;
 
-    TIDEMARK_FIELDS(path, exists, is_host_local)
+    // For a replay: the permissions and the contents of a small regular file.
+    uint32_t permissions = 0;
+    std::optional<Bytes> contents;
+
+    TIDEMARK_FIELDS(path, exists, is_host_local, permissions, contents)
   };
 
   std::vector<Change> changes;
@@ -29,6 +35,8 @@ struct OutputChanges {
 
 // Updates the table unless a subprocess is running, and returns what it has changed.
 OutputChanges collect_subprocess_outputs();
+// Adds the contents of the files, up to 1 MiB in all.
+void add_output_contents(OutputChanges& changes);
 // For a replay that skips the subprocess. See is_record_omitted() for `is_omitted`.
 void apply_output_changes(const OutputChanges& changes, bool is_omitted);
 // Precedes mark_outputs_on_earlier_host(), and the reset of the tracer.

@@ -1,0 +1,107 @@
+#include "restart/files/replayed_outputs.h"
+
+#include <fcntl.h>
+
+#include <map>
+
+#include "restart/descriptors/file_location.h"
+#include "restart/files/host_paths.h"
+#include "restart/files/local_outputs.h"
+#include "restart/files/path_changes.h"
+#include "restart/log/attachment.h"
+#include "restart/log/path_lock.h"
+
+namespace tidemark {
+namespace {
+
+// By the descriptors through which the program can change them.
+using OpenCopies = std::map<int, std::shared_ptr<OutputCopy>>;
+
+// Never destroyed: exit handlers make system calls too.
+constinit OpenCopies* open_copies = nullptr;
+constinit bool is_repeated = false;
+
+bool repeat_open(const Call& call, const CallRecord& record) {
+  const int flags = call.get_open_flags();
+  if (call.number != SYS_openat || (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY ||
+      (flags & O_TMPFILE) == O_TMPFILE) {
+    return false;
+  }
+  const auto location = decode_attachment<FileLocation>(record);
+  if (location.host_id == 0) return false;
+  std::shared_ptr<OutputCopy> copy = find_output_copy(location.path);
+  if (location.size == 0) {
+    if (!copy) copy = std::make_shared<OutputCopy>();
+    // Fortran also opens its inputs for an update, so only a write makes such a file an output.
+    if (get_open_access(flags) == PathAccess::update && record.did_path_exist && !copy->is_valid())
+      return false;
+    run_with_path_lock([&] { copy->reset_contents(location.permissions); });
+  } else if (copy && copy->get_size() != location.size) {
+    // Another process has changed the file.
+    run_with_path_lock([&] { copy->invalidate_contents(); });
+  }
+  if (!copy || !copy->is_valid()) return false;
+  add_local_output(location.path, {.is_on_earlier_host = true, .copy = copy});
+  (*open_copies)[static_cast<int>(record.result)] = std::move(copy);
+  return true;
+}
+
+bool repeat_descriptor_call(const Call& call, const CallRecord& record, OutputCopy& copy) {
+  if (call.effect == Effect::write) {
+    copy.write_contents(call.get_segments(), record.result, record.offset);
+  } else if (call.number == SYS_ftruncate) {
+    copy.resize_contents(call.arguments[1]);
+  } else if (call.number == SYS_fchmod) {
+    copy.set_permissions(call.arguments[1]);
+  } else if (call.effect == Effect::resize) {
+    copy.invalidate_contents();
+  } else {
+    return false;
+  }
+  return true;
+}
+
+bool repeat_call(const Call& call, const CallRecord& record) {
+  const auto entry = open_copies->find(call.get_descriptor());
+  const std::shared_ptr<OutputCopy> copy = entry != open_copies->end() ? entry->second : nullptr;
+  if (call.effect == Effect::close) open_copies->erase(call.get_descriptor());
+  if (call.effect == Effect::open || call.effect == Effect::duplicate)
+    open_copies->erase(static_cast<int>(record.result));
+  if (call.effect == Effect::duplicate && copy)
+    (*open_copies)[static_cast<int>(record.result)] = copy;
+  if (!is_record_omitted()) return false;
+  if (call.effect == Effect::open) return repeat_open(call, record);
+  // The paths of the call itself may be relative to a directory that this host lacks.
+  if (const std::optional<PathChange> rename = find_logged_rename(call, record))
+    return rename_local_output(rename->source, rename->target);
+  bool is_known = false;
+  if (copy) run_with_path_lock([&] { is_known = repeat_descriptor_call(call, record, *copy); });
+  return is_known;
+}
+
+}  // namespace
+
+void save_output_copies() {
+  if (open_copies == nullptr) open_copies = new OpenCopies;
+  open_copies->clear();
+  const std::vector<std::shared_ptr<OutputCopy>> copies = update_output_copies();
+  if (copies.empty()) return;
+  for (const int descriptor : list_application_descriptors()) {
+    const FileIdentity identity = get_identity(get_descriptor_status(descriptor).status);
+    for (const std::shared_ptr<OutputCopy>& copy : copies) {
+      if (copy->get_file_identity() == identity) (*open_copies)[descriptor] = copy;
+    }
+  }
+}
+
+void repeat_output_change(const Call& call, const CallRecord& record) {
+  if (open_copies == nullptr) return;
+  const LibraryScope scope;
+  is_repeated = repeat_call(call, record);
+}
+
+bool is_output_change_repeated() {
+  return is_recorded_thread && log_state.is_call_replayed && is_repeated;
+}
+
+}  // namespace tidemark
