@@ -1,9 +1,11 @@
-// What the successor of a rank must know about its standard streams in a job without a launcher.
+// What the successor of a rank must know about its standard streams in a job without a launcher,
+// and about its outputs in a job without checkpoints.
 #pragma once
 
 #include <cstdint>
 
 #include "common/fields.h"
+#include "common/phase_outputs.h"
 
 namespace tidemark {
 
@@ -29,8 +31,9 @@ struct StreamUsage {
   bool has_requested_output = false;
   // Only rank 0 has an input.
   InputDigest input;
+  PhaseOutputs phase_outputs;
   bool operator==(const StreamUsage&) const = default;
-  TIDEMARK_FIELDS(has_printed, has_requested_output, input)
+  TIDEMARK_FIELDS(has_printed, has_requested_output, input, phase_outputs)
 };
 
 }  // namespace tidemark

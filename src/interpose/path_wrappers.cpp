@@ -36,7 +36,7 @@ auto call_with_local_path(const char* path, Call call) {
 template <class Result>
 Result report_use(Result result, int directory, const char* path,
                   SetupPathUse use = SetupPathUse::directory_entry) {
-  if (use == SetupPathUse::file) report_output_file();
+  if (use == SetupPathUse::file || use == SetupPathUse::new_file) report_output_file();
   const PathObserver observer = path_observer;
   if (observer == nullptr || path == nullptr) return result;
   if constexpr (std::is_pointer_v<Result>) {
@@ -48,12 +48,16 @@ Result report_use(Result result, int directory, const char* path,
 }
 
 int report_open(int result, int directory, const char* path, int flags) {
-  if (is_modifying_open(flags)) return report_use(result, directory, path, SetupPathUse::file);
+  if (is_modifying_open(flags)) {
+    const bool is_new = (flags & (O_TRUNC | O_EXCL)) != 0;
+    return report_use(result, directory, path, is_new ? SetupPathUse::new_file : SetupPathUse::file);
+  }
   if ((flags & (O_DIRECTORY | O_PATH)) != 0) return result;
   return report_use(result, directory, path, SetupPathUse::input);
 }
 
 FILE* report_stream(FILE* stream, const char* path, const char* mode) {
+  if (mode[0] == 'w') return report_use(stream, AT_FDCWD, path, SetupPathUse::new_file);
   const bool is_writable = mode[0] != 'r' || std::strchr(mode, '+') != nullptr;
   return report_use(stream, AT_FDCWD, path, is_writable ? SetupPathUse::file : SetupPathUse::input);
 }

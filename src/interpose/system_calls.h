@@ -20,6 +20,7 @@ void set_output_observer(OutputObserver observer);
 
 enum class SetupPathUse {
   file,             // The call opens the file to which its path resolves, for writing.
+  new_file,         // Likewise, and it discards that file's contents, or has created it.
   attributes,       // It changes the size or another attribute of that file.
   directory_entry,  // It changes the last name of its path, or the link of that name.
   new_directory,

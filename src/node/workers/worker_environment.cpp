@@ -181,9 +181,10 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
 
 void add_output_trace(SubprocessOptions& process, const NodeOptions& options,
                       const WorkerStart& start) {
-  if (start.replay || options.restart.mode != RestartMode::automatic || !has_other_hosts(options))
-    return;
+  if (start.replay || !has_other_hosts(options)) return;
   process.environment.push_back(fmt::format("{}=1", kTraceOutputsVariable));
+  // Any other restart runs the wrappers again.
+  if (options.restart.mode != RestartMode::automatic) return;
   // With a setup trap, the library is the command's first code. The node reports an absent program.
   if (start.setup_trap != SetupTrapMode::none || !find_executable(process.command.front())) return;
   process.environment.push_back(fmt::format("{}=1", kTraceCommandVariable));

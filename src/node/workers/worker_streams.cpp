@@ -238,9 +238,10 @@ bool WorkerStreams::is_delivered(const StreamOffsets& offsets) const {
 }
 
 std::optional<StreamUsage> WorkerStreams::record_request(const WorkerRequest& request) {
-  if (!checker_) return std::nullopt;
-  check_input();
-  checker_->record_request(request, [this] { return get_offsets(); });
+  if (checker_) {
+    check_input();
+    checker_->record_request(request, [this] { return get_offsets(); });
+  }
   if (!std::holds_alternative<InitializeRequest>(request) &&
       !std::holds_alternative<OutputRequest>(request) &&
       !std::holds_alternative<CheckpointRequest>(request) &&
@@ -251,9 +252,9 @@ std::optional<StreamUsage> WorkerStreams::record_request(const WorkerRequest& re
 }
 
 std::optional<StreamUsage> WorkerStreams::take_changed_usage() {
-  if (!checker_) return std::nullopt;
-  StreamUsage usage = checker_->get_usage();
-  if (own_input_ != nullptr) usage.input = own_input_->get_digest();
+  StreamUsage usage = checker_ ? checker_->get_usage() : replicated_usage_;
+  if (checker_ && own_input_ != nullptr) usage.input = own_input_->get_digest();
+  usage.phase_outputs = phase_outputs_;
   if (std::exchange(replicated_usage_, usage) == usage) return std::nullopt;
   return usage;
 }

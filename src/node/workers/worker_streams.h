@@ -46,6 +46,7 @@ class WorkerStreams {
   bool is_stored(const StreamOffsets& offsets) const {
     return !checker_ || checker_->is_stored(offsets);
   }
+  void set_phase_outputs(PhaseOutputs outputs) { phase_outputs_ = std::move(outputs); }
   // Precedes the handling of `request`. Returns the rank's usage if the backups need it first.
   std::optional<StreamUsage> record_request(const WorkerRequest& request);
   // Returns the rank's usage if it differs from the last result.
@@ -94,6 +95,7 @@ class WorkerStreams {
   std::optional<OutputChecker> checker_;
   InputCache* own_input_ = nullptr;
   StreamUsage replicated_usage_ = start_.stream_usage;
+  PhaseOutputs phase_outputs_ = start_.stream_usage.phase_outputs;
   bool has_reported_input_ = false;
   bool has_reported_launcher_error_ = false;
   std::optional<StreamOffsets> cut_offsets_;

@@ -45,6 +45,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   }
   if (!files.error.empty()) return fail_replay(rank, files.error);
   WorkerSettings settings = build_worker_settings(options_, rank);
+  settings.phase_outputs = start.stream_usage.phase_outputs;
   if (start.replay) {
     settings.replay = {start.replay->commit_count, /*is_detached=*/false, start.missing_pages,
                        files.log_size, start.replay->page_hashes};
@@ -286,6 +287,8 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
     worker.local_output_path = output->path;
     warn_of_local_file(rank, output->path);
   }
+  if (const auto* outputs = std::get_if<PhaseOutputReport>(&report))
+    return worker.streams->set_phase_outputs(outputs->outputs);
   if (const auto* dependency = std::get_if<HostDependency>(&report)) {
     worker.host_dependency = dependency->reason;
     // The ranks usually have one working directory.

@@ -21,6 +21,10 @@ void announce_fork() {}
 void finish_fork() {}
 void trace_command() {}
 void trace_setup_subprocesses() {}
+void begin_phase_tracking() {}
+void continue_phase_tracking(PhaseOutputs) {}
+std::optional<PhaseOutputs> take_changed_phase_outputs() { return std::nullopt; }
+std::optional<std::string> find_lost_phase_outputs() { return std::nullopt; }
 void begin_setup_tracking(bool) {}
 void end_setup_tracking() {}
 void record_displaced_call(long, const SystemCallArguments&) {}

@@ -155,7 +155,7 @@ void track_setup_path(int directory, const char* path, SetupPathUse use) {
     return;
   }
   if (use != SetupPathUse::new_directory) add_used_path(directory, path, FileUse::output);
-  if (use == SetupPathUse::file) {
+  if (use == SetupPathUse::file || use == SetupPathUse::new_file) {
     track_change(directory, path, PathAccess::update, /*follows_link=*/true, OutputChange::none);
     return setup_files.add_file(directory, path);
   }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/path_use_table.h"
+#include "common/phase_outputs.h"
 #include "common/posix.h"
 #include "restart/system/raw_system_call.h"
 
@@ -35,6 +36,15 @@ std::optional<std::string> find_directory_warning();
 // local_outputs.h. One with a copy is created if `is_exiting`. One in a common directory counts only if `is_exiting`, because the rank may
 // replace it until then. Precedes each commit and a successful exit. Thread-safe.
 void check_local_outputs(bool is_exiting);
+// Under RestartMode::phases, these find the rank's outputs on this host's own disk, as far as it
+// opens and renames them through the C library. The first follows begin_setup_tracking(), and the
+// second end_setup_tracking(). The others do nothing without them, and are thread-safe.
+void begin_phase_tracking();
+void continue_phase_tracking(PhaseOutputs earlier_outputs);
+// Precedes each commit. Returns the outputs if they have changed.
+std::optional<PhaseOutputs> take_changed_phase_outputs();
+// For a successful exit. Returns why the result is unverified if an output is on an earlier host.
+std::optional<std::string> find_lost_phase_outputs();
 // The writable shared mappings that save_call_state() has found no other process to have.
 std::span<const AddressRange> get_exclusive_mappings();
 // Whether the remaining records end inside an output under acquire_output_lock().

@@ -40,13 +40,6 @@ void access_local_outputs(Function&& function) {
   });
 }
 
-// Libraries keep what they can compute again below `.cache`, as the XDG specification says.
-bool is_disposable_path(const std::string& path) {
-  return is_exempt_path(path) || is_transient_path(path) ||
-         path.find("/.cache/") != std::string::npos ||
-         path.find("/__pycache__/") != std::string::npos;
-}
-
 // It differs from the keys of all paths, which are absolute.
 PathUseTable::Entry get_creation_entry(std::string_view path) {
   return {compute_path_key(fmt::format("copy of {}", path), PathAspect::contents)};
@@ -59,6 +52,21 @@ bool create_output(const std::string& path, const OutputCopy& copy) {
 }
 
 }  // namespace
+
+// Libraries keep what they can compute again below `.cache`, as the XDG specification says.
+bool is_disposable_path(const std::string& path) {
+  return is_exempt_path(path) || is_transient_path(path) ||
+         path.find("/.cache/") != std::string::npos ||
+         path.find("/__pycache__/") != std::string::npos;
+}
+
+FixedMessage describe_lost_outputs(const char* first_path, size_t lost_count) {
+  return FixedMessage(
+      "it continues on another host, and its output {:.400}{} is only on the earlier host's "
+      "disk, or lost with it (write outputs to a shared file system, and scratch files to "
+      "$TMPDIR)",
+      first_path, lost_count > 1 ? fmt::format(", like {} more,", lost_count - 1) : "");
+}
 
 void set_output_table(PathUseTable* table) { output_table = table; }
 
@@ -180,11 +188,7 @@ void check_local_outputs(bool is_exiting) {
       if (lost_count++ == 0) first_path = path.c_str();
     }
     if (lost_count == 0 || !is_final) return;
-    reason = FixedMessage(
-        "it continues on another host, and its output {:.400}{} is only on the earlier host's "
-        "disk, or lost with it (write outputs to a shared file system, and scratch files to "
-        "$TMPDIR)",
-        first_path, lost_count > 1 ? fmt::format(", like {} more,", lost_count - 1) : "");
+    reason = describe_lost_outputs(first_path, lost_count);
   });
   if (!reason && are_unknown_outputs_on_earlier_host) {
     reason = FixedMessage(

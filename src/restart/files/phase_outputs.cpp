@@ -1,0 +1,135 @@
+// Implements the functions of interface.h for PhaseOutputs.
+#include "common/file_systems.h"
+#include "interpose/system_calls.h"
+#include "restart/descriptors/file_location.h"
+#include "restart/files/host_paths.h"
+#include "restart/files/interface.h"
+#include "restart/files/local_outputs.h"
+#include "restart/log/path_lock.h"
+#include "restart/paths/path_classifier.h"
+#include "restart/system/library_heap.h"
+
+namespace tidemark {
+namespace {
+
+// Each change of the table replicates all of it.
+constexpr size_t kMaxOutputCount = 64;
+// No path equals this key, so its outputs can never be replaced.
+constexpr const char* kFurtherOutputsKey = "in one of over 64 files";
+
+class PhaseTracker {
+ public:
+  void add_path(std::string_view path, bool is_replaced) {
+    candidates_[std::string(path)] |= is_replaced;
+  }
+  // The setup may have forked, and its child continue as the rank.
+  void start_rank(PhaseOutputs outputs) {
+    outputs_ = std::move(outputs);
+    process_id_ = get_real_process_id();
+  }
+  bool has_candidates() const { return !candidates_.empty(); }
+  void update_outputs();
+  const PhaseOutputs& get_outputs() const { return outputs_; }
+  uint64_t get_host_hash() const { return host_hash_; }
+  bool is_own_process() const { return get_real_process_id() == process_id_; }
+
+ private:
+  void add_output(const std::string& path, bool is_replaced);
+
+  const uint64_t host_hash_ = read_host_hash();
+  int process_id_ = get_real_process_id();
+  // The paths that the program may have changed, and whether it has discarded their earlier files.
+  std::map<std::string, bool> candidates_;
+  PhaseOutputs outputs_;
+};
+
+// Never destroyed: exit handlers write files too.
+constinit PhaseTracker* tracker = nullptr;
+// It spares each commit the lock.
+constinit std::atomic<bool> has_candidates = false;
+
+void PhaseTracker::add_output(const std::string& path, bool is_replaced) {
+  if (outputs_.size() >= kMaxOutputCount && !outputs_.contains(path)) {
+    outputs_.emplace(kFurtherOutputsKey, host_hash_);
+  } else if (is_replaced) {
+    outputs_[path] = host_hash_;
+  } else {
+    outputs_.emplace(path, host_hash_);
+  }
+}
+
+void PhaseTracker::update_outputs() {
+  std::erase_if(candidates_, [this](const auto& candidate) {
+    const auto& [path, is_replaced] = candidate;
+    struct stat status {};
+    if (call_kernel(SYS_lstat, path.c_str(), &status) != 0) {
+      if (is_replaced) outputs_.erase(path);
+      return true;
+    }
+    // The files in a directory have their own entries, which keep their names after its rename.
+    if (!S_ISREG(status.st_mode)) return true;
+    // Fortran also opens its inputs for an update, and may write to such a file at any later time.
+    if (!is_replaced && (status.st_size == 0 || is_unchanged_since_start(status))) return false;
+    add_output(path, is_replaced);
+    return true;
+  });
+}
+
+void track_path(int directory, const char* path, SetupPathUse use) {
+  const bool is_entry = use == SetupPathUse::directory_entry;
+  if ((use != SetupPathUse::file && use != SetupPathUse::new_file && !is_entry) || *path == '\0' ||
+      !tracker->is_own_process() || is_inside_library_heap()) {
+    return;
+  }
+  PathWalk walk(get_real_thread_id(), directory, path, /*follows_link=*/!is_entry);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    if (!entry->is_target || !is_host_local_file_system(read_file_system_type(*entry))) continue;
+    run_with_path_lock([&] {
+      if (is_disposable_path(std::string(entry->path))) return;
+      tracker->add_path(entry->path, /*is_replaced=*/use != SetupPathUse::file);
+      has_candidates = true;
+    });
+  }
+}
+
+}  // namespace
+
+void begin_phase_tracking() {
+  tracker = new PhaseTracker;
+  set_path_observer(track_path);
+}
+
+void continue_phase_tracking(PhaseOutputs earlier_outputs) {
+  if (tracker == nullptr) return;
+  run_with_path_lock([&] { tracker->start_rank(std::move(earlier_outputs)); });
+  set_path_observer(track_path);
+}
+
+std::optional<PhaseOutputs> take_changed_phase_outputs() {
+  std::optional<PhaseOutputs> outputs;
+  if (!has_candidates) return outputs;
+  run_with_path_lock([&] {
+    const PhaseOutputs earlier_outputs = tracker->get_outputs();
+    tracker->update_outputs();
+    has_candidates = tracker->has_candidates();
+    if (tracker->get_outputs() != earlier_outputs) outputs = tracker->get_outputs();
+  });
+  return outputs;
+}
+
+std::optional<std::string> find_lost_phase_outputs() {
+  std::optional<std::string> reason;
+  if (tracker == nullptr || !tracker->is_own_process()) return reason;
+  run_with_path_lock([&] {
+    tracker->update_outputs();
+    const char* first_path = nullptr;
+    size_t lost_count = 0;
+    for (const auto& [path, host_hash] : tracker->get_outputs()) {
+      if (host_hash != tracker->get_host_hash() && lost_count++ == 0) first_path = path.c_str();
+    }
+    if (lost_count != 0) reason = describe_lost_outputs(first_path, lost_count).get_text();
+  });
+  return reason;
+}
+
+}  // namespace tidemark
