@@ -50,7 +50,8 @@ Result report_use(Result result, int directory, const char* path,
 int report_open(int result, int directory, const char* path, int flags) {
   if (is_modifying_open(flags)) {
     const bool is_new = (flags & (O_TRUNC | O_EXCL)) != 0;
-    return report_use(result, directory, path, is_new ? SetupPathUse::new_file : SetupPathUse::file);
+    return report_use(result, directory, path,
+                      is_new ? SetupPathUse::new_file : SetupPathUse::file);
   }
   if ((flags & (O_DIRECTORY | O_PATH)) != 0) return result;
   return report_use(result, directory, path, SetupPathUse::input);

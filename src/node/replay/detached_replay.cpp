@@ -45,7 +45,8 @@ void DetachedReplay::handle_report(ReplayReport report) {
   storage_waits_->record_progress();
   std::visit(
       Overloaded{[&](ReplayStarted) { channel_->send_reply(Acknowledged{}); },
-                 [](ReplayProgress) {}, [](const PhaseOutputReport&) {}, [](const HostLocalOutput&) {}, [](const HostDependency&) {},
+                 [](ReplayProgress) {}, [](const PhaseOutputReport&) {},
+                 [](const HostLocalOutput&) {}, [](const HostDependency&) {},
                  [](ShellCommandStarted) {}, [](ShellCommandEnded) {}, [](const SnapshotCut&) {},
                  [&](ReplayedPages& replayed) { pages_.push_back(std::move(replayed.image)); },
                  [&](ReplayFailed& failed) { finish_replay(std::move(failed.reason)); },

@@ -8,6 +8,8 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <deque>
+#include <set>
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_identities.h"
@@ -164,12 +166,22 @@ long open_scratch_file(const std::string& path, int flags, std::string& failure)
   return -1;
 }
 
-// Finds a directory after another program has renamed it, or one ancestor, within the same parent.
-// Returns a descriptor with O_PATH, or -1.
-long open_renamed_directory(const FileLocation& location) {
+// Returns a descriptor with O_PATH if `path` is the directory of `location`, and otherwise -1.
+long open_same_directory(const FileLocation& location, const std::string& path) {
+  const long handle = open_long_path(path, O_DIRECTORY | O_NOFOLLOW);
+  if (handle < 0) return -1;
   const DirectoryIdentity& expected = location.directory;
-  // Without a birth time, a new directory may have reused the inode number.
-  if (expected.inode == 0 || expected.birth_time_ns == 0) return -1;
+  const DirectoryIdentity present = locate_file(static_cast<int>(handle)).directory;
+  if (present.local_mount_id == expected.local_mount_id && present.inode == expected.inode &&
+      present.birth_time_ns == expected.birth_time_ns) {
+    return handle;
+  }
+  call_kernel(SYS_close, handle);
+  return -1;
+}
+
+// Finds a directory after another program has renamed it, or one ancestor, within the same parent.
+long open_renamed_directory(const FileLocation& location) {
   const std::string& path = location.path;
   long result = -1;
   for (size_t end = path.size(); end != 0 && result < 0;) {
@@ -178,20 +190,42 @@ long open_renamed_directory(const FileLocation& location) {
     if (end == std::string::npos) break;
     const std::string parent = path.substr(0, end + 1);
     for_each_entry(parent.c_str(), [&](const char* name) {
-      if (result >= 0) return;
-      const long handle =
-          open_long_path(fmt::format("{}{}{}", parent, name, suffix), O_DIRECTORY | O_NOFOLLOW);
-      if (handle < 0) return;
-      const DirectoryIdentity present = locate_file(static_cast<int>(handle)).directory;
-      if (present.local_mount_id == expected.local_mount_id && present.inode == expected.inode &&
-          present.birth_time_ns == expected.birth_time_ns) {
-        result = handle;
-      } else {
-        call_kernel(SYS_close, handle);
-      }
+      if (result < 0)
+        result = open_same_directory(location, fmt::format("{}{}{}", parent, name, suffix));
     });
   }
   return result;
+}
+
+// No call maps an inode to its path without privileges. This searches the file system
+// breadth-first, upwards and downwards from the nearest ancestor that still exists.
+long open_moved_directory(const FileLocation& location) {
+  constexpr size_t kMaxEntryCount = 20'000;
+  std::string origin = location.path;
+  struct stat status {};
+  do {
+    origin.resize(origin.rfind('/'));
+  } while (call_kernel(SYS_stat, (origin + '/').c_str(), &status) != 0 && !origin.empty());
+  const dev_t device = status.st_dev;
+  std::set<ino_t> visited_inodes;
+  size_t entry_count = 0;
+  for (std::deque paths{origin}; !paths.empty(); paths.pop_front()) {
+    const std::string& path = paths.front();
+    if (call_kernel(SYS_newfstatat, AT_FDCWD, path.empty() ? "/" : path.c_str(), &status,
+                    AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) != 0 ||
+        !S_ISDIR(status.st_mode) || status.st_dev != device ||
+        !visited_inodes.insert(status.st_ino).second) {
+      continue;
+    }
+    if (status.st_ino == location.directory.inode) return open_same_directory(location, path);
+    if (!path.empty()) paths.push_back(path.substr(0, path.rfind('/')));
+    if (entry_count >= kMaxEntryCount) continue;
+    for_each_entry((path + '/').c_str(), [&](std::string_view name) {
+      if (name != "." && name != ".." && entry_count++ < kMaxEntryCount)
+        paths.push_back(fmt::format("{}/{}", path, name));
+    });
+  }
+  return -1;
 }
 
 }  // namespace
@@ -391,7 +425,12 @@ uint64_t translate_device_number(uint64_t device) {
 void enter_working_directory(const FileLocation& location, bool is_needed) {
   std::string failure;
   long handle = open_located_file(location, "", O_PATH, failure);
-  if (handle < 0 && is_needed) handle = open_renamed_directory(location);
+  // Without a birth time, a new directory may have reused the inode number.
+  if (handle < 0 && is_needed && location.directory.inode != 0 &&
+      location.directory.birth_time_ns != 0 && location.path.starts_with('/')) {
+    handle = open_renamed_directory(location);
+    if (handle < 0) handle = open_moved_directory(location);
+  }
   const long result = call_kernel(SYS_fchdir, handle);
   call_kernel(SYS_close, handle);
   if (result == 0 || !is_needed) return;

@@ -98,7 +98,7 @@ int record_command(const char* command, CallRecord record) {
   record.kind = CallRecordKind::call;
   record.result = status;
   CommandEffects effects{std::move(scratch_changes).value_or(TreeChanges()),
-                               collect_subprocess_outputs()};
+                         collect_subprocess_outputs()};
   add_output_contents(effects.output_changes);
   append_record_with_attachment(record, encode_value(effects));
   replicate_synced_records();

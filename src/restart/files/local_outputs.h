@@ -1,7 +1,8 @@
 // The files that a rank, its wrappers and its subprocesses have written, and not removed, outside
-// shared file systems and its TMPDIR. No other host has them, so check_local_outputs() creates those
-// of an earlier host from their copies, and reports the others. Any thread may call these functions,
-// also in a signal handler. Each `path` is absolute, and its directories are no symbolic links.
+// shared file systems and its TMPDIR. No other host has them, so check_local_outputs() creates
+// those of an earlier host from their copies, and reports the others. Any thread may call these
+// functions, also in a signal handler. Each `path` is absolute, and its directories are no symbolic
+// links.
 #pragma once
 
 #include <memory>
@@ -28,8 +29,8 @@ FixedMessage describe_lost_outputs(const char* first_path, size_t lost_count);
 
 // `table` is that of the node, in which its ranks announce the files that they create from copies.
 void set_output_table(PathUseTable* table);
-// `path` may be a renamed directory, which then stands for the outputs in it. Without `output.copy`,
-// it invalidates the earlier copy.
+// `path` may be a renamed directory, which then stands for the outputs in it. Without
+// `output.copy`, it invalidates the earlier copy.
 void add_local_output(std::string_view path, LocalOutput output);
 // A subprocess may have written any file. `reason` follows "its subprocess".
 void add_unknown_outputs(std::string_view reason, bool is_on_earlier_host);

@@ -24,8 +24,8 @@ constinit int64_t total_size = 0;
 class PathHandle {
  public:
   explicit PathHandle(const std::string& path)
-      : descriptor_(
-            static_cast<int>(call_kernel(SYS_open, path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))) {
+      : descriptor_(static_cast<int>(
+            call_kernel(SYS_open, path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))) {
     call_kernel(SYS_fstat, descriptor_, &status_);
   }
   PathHandle(const PathHandle&) = delete;

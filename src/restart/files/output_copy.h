@@ -14,8 +14,9 @@
 namespace tidemark {
 
 // The contents of an output on a host's own disk, in the rank's memory. Checkpoints have it, and a
-// replay on another host repeats the later writes in it, so the file survives its host. Use it under
-// run_with_path_lock(). All copies together have a limit, beyond which a copy becomes invalid.
+// replay on another host repeats the later writes in it, so the file survives its host. Use it
+// under run_with_path_lock(). All copies together have a limit, beyond which a copy becomes
+// invalid.
 class OutputCopy {
  public:
   // It is invalid until read_file() or reset_contents().
@@ -32,8 +33,8 @@ class OutputCopy {
 
   // Reads the file on this host, unless it is unchanged since the last call.
   void read_file(const std::string& path);
-  // Creates the file with its directories, durably. Returns false if that fails, or if this host has
-  // another file at `path`.
+  // Creates the file with its directories, durably. Returns false if that fails, or if this host
+  // has another file at `path`.
   [[nodiscard]] bool create_file(const std::string& path) const;
 
   // These repeat the calls of a replay.

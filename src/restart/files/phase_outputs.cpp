@@ -8,6 +8,7 @@
 #include "restart/log/path_lock.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/system/library_heap.h"
+#include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
@@ -48,6 +49,13 @@ constinit PhaseTracker* tracker = nullptr;
 // It spares each commit the lock.
 constinit std::atomic<bool> has_candidates = false;
 
+bool has_entries(const std::string& directory) {
+  bool has_entry = false;
+  for_each_entry(directory.c_str(),
+                 [&](std::string_view name) { has_entry |= name != "." && name != ".."; });
+  return has_entry;
+}
+
 void PhaseTracker::add_output(const std::string& path, bool is_replaced) {
   if (outputs_.size() >= kMaxOutputCount && !outputs_.contains(path)) {
     outputs_.emplace(kFurtherOutputsKey, host_hash_);
@@ -63,11 +71,14 @@ void PhaseTracker::update_outputs() {
     const auto& [path, is_replaced] = candidate;
     struct stat status {};
     if (call_kernel(SYS_lstat, path.c_str(), &status) != 0) {
-      if (is_replaced) outputs_.erase(path);
+      if (!is_replaced) return true;
+      outputs_.erase(path);
+      // '0' is the character after '/'.
+      outputs_.erase(outputs_.lower_bound(path + '/'), outputs_.lower_bound(path + '0'));
       return true;
     }
-    // The files in a directory have their own entries, which keep their names after its rename.
-    if (!S_ISREG(status.st_mode)) return true;
+    // A renamed directory stands for the outputs in it.
+    if (!S_ISREG(status.st_mode) && !(S_ISDIR(status.st_mode) && has_entries(path))) return true;
     // Fortran also opens its inputs for an update, and may write to such a file at any later time.
     if (!is_replaced && (status.st_size == 0 || is_unchanged_since_start(status))) return false;
     add_output(path, is_replaced);

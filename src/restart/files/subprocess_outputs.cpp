@@ -77,8 +77,8 @@ void add_output_contents(OutputChanges& changes) {
 void apply_output_changes(const OutputChanges& changes, bool is_omitted) {
   for (const OutputChanges::Change& change : changes.changes) {
     if (change.exists) {
-      add_local_output(change.path,
-                       {change.is_host_local, is_omitted, is_omitted ? create_copy(change) : nullptr});
+      add_local_output(change.path, {change.is_host_local, is_omitted,
+                                     is_omitted ? create_copy(change) : nullptr});
     } else {
       remove_local_outputs(change.path);
     }
