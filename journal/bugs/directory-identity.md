@@ -23,4 +23,5 @@ limit, so the loss of the rank was a bug: `renamed_working_directory_loses_rank`
 tries the siblings of the directory and of each ancestor, and requires the same mount, inode number and birth time. An open directory falls under "Absent or
 replaced: The rank is lost, with the path in the message". The fixed script guards against the wrong result.
 
-The open finding `moved_working_directory_loses_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.
+**A move to another parent** still lost the rank: `moved_working_directory_loses_rank`, by the auditor of the known issues, a model. If the siblings fail, the restore now searches up to 20,000 entries of the
+file system breadth-first from the nearest remaining ancestor, with the same test of identity. `open_by_handle_at` would need no search, but requires a privilege.

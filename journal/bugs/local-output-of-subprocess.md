@@ -23,6 +23,11 @@ The comparison makes the kind of call irrelevant: a failed call, a `chmod`, a lo
 | Tracing until `tdm_init_worker` | Each `read` of a large input would stop twice, and no debugger could attach during the setup |
 | Unverified if a wrapper's trace ends early | Set-user-ID Apptainer and `exec` wrappers without `ptrace` are promised to be exact. They keep the precondition |
 
-**Cost.** COST_TEXT
+**Cost.** In a job with several addresses, `system("mkdir -p out")` took 30.6, 55.2 and 50.8 ms instead of 2.9, 8.3 and 8.7, in alternate runs on four overloaded cores. A program that uses no subprocess
+after its setup pays nothing in a step. A wrapper's or Python's start is traced too, which was not timed.
+
+**Under `--restart phases`** (`local_output_under_phases_is_lost`) there is neither a call filter nor a checkpoint. The wrappers of `open` and `rename` stay active, and before each commit the rank sends
+its changed table of outputs to the node, which replicates it with the usage of the streams. A successor that exits with an entry of another host is unverified. The table has at most 64 paths,
+because each change replicates all of it. That mode traces no subprocess, and a snapshot does not have the table.
 
 **Tests.** The script, and the rows from `local_output_of_command` to `removed_outputs_of_commands` in `tests/contract/rows/paths.py`.

@@ -13,6 +13,6 @@ A tester of stop and resume, a model, found it by reading.
 refused each output that was open on another host's own disk. A program that rotates no file had always been refused like that. The trial of a snapshot now omits the files of
 other hosts; that of a move still checks them. The cost: if such a host has rebooted or is absent, its rank fails only after the rollback.
 
-**That broke the rule that a refused resume changes nothing** (`resume_on_rebooted_host_fails_after_rollback`, by the lead developer's reading, a model). The coordinator now sends the
+**That broke the rule that a refused resume changes nothing** (`resume_on_rebooted_host_fails_after_rollback`, by the lead developer's reading, and `resume_on_wrong_host_discards_undo_records`, by the tester of the operator's tools, both models). The coordinator now sends the
 paths of its plan to all members in a `TrialRequest`, and each restores the images of the ranks that it is about to start. The exception for other hosts' files is deleted. The cost is one more
 message with the manifest through the tree, and the trials run on all nodes at once. It was not timed. Snapshots on node-local disks still have no trial.

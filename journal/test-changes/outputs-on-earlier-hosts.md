@@ -14,3 +14,8 @@ every call, and the other adds the names. A later, false cause in the job that k
 - `local_output_of_subprocess_is_lost` gives its three hosts three addresses instead of one. A job with one address cannot lose a disk without losing all nodes, and does not pay for the tracer. The script still fails on the earlier code.
 - The row `tee_file_on_local_disk` accepts a second cause, which names the same file. The rank now reports its wrapper's output, and may do so before the node's `tee` does.
 - `trial_refuses_open_output_on_own_host` has moved its program and functions to `support/open_local_logs.*`, and also waits for the other two nodes.
+
+## Copies
+
+With [copies](../decisions/copies-of-local-outputs.md), `kept_common_outputs` and most of `OUTPUT_ROWS` require status 0 and the file's exact bytes and mode on a remaining host, instead of status 1 and its name.
+`large_local_output`, `conflicting_local_output` and `local_output_in_renamed_directory` still require the message. The wrappers of those rows write only for rank 1, and a command uses `tr` instead of `gzip`, so that the bytes are known.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import stat
 import subprocess
 import time
 import uuid
@@ -127,6 +128,9 @@ class Host:
                 continue
 
     def list_local_paths(self):
+        """Returns the mode and the contents of each small regular file, and None for the others."""
         root = Path(f"/proc/{self.init_id}/root")
-        return sorted(f"/{path.relative_to(root)}" for name in ("tmp", "var/tmp", "srv/local")
-                      for path in (root / name).rglob("*"))
+        return {f"/{path.relative_to(root)}": (path.stat().st_mode & 0o777, path.read_bytes())
+                if stat.S_ISREG(path.lstat().st_mode) and path.lstat().st_size < 4096 else None
+                for name in ("srv/local", "tmp", "var/tmp")
+                for path in sorted((root / name).rglob("*"))}

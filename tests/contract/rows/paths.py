@@ -262,6 +262,12 @@ def define_foreign_row(name, description, variant="", cause=FOREIGN_CAUSE, **fie
                **{"launch_modes": [NODE], "is_combinable": False, **fields})
 
 
+def check_common_outputs(result):
+    files = dict(list_local_files(result))
+    for step in range(1, 7):
+        assert files[f"/srv/local/files/output/1.{step}"] == (0o644, b"1\n")
+
+
 FOREIGN_ROWS = [
     define_foreign_row("common_file_changed_by_command", "A subprocess changes a common file that "
                        "the rank reads", "command", launch_modes=[NODE, LAUNCHER]),
@@ -293,54 +299,83 @@ FOREIGN_ROWS = [
                        "host, and only the worker is killed before it reads that", "late_output",
                        cause="", faults=[Fault(point="output2"), Fault(WORKER_KILL, "output4")]),
     define_foreign_row("kept_common_outputs", "Each rank keeps such files", "kept_outputs",
-                       "output /srv/local/files/output/1.1, like 1 more, is only on the earlier",
-                       faults=TWO_FAULTS[:1]),
+                       cause="", faults=TWO_FAULTS[:1], check_result=check_common_outputs),
 ]
 
 
-def define_output_row(name, description, variant, lost_name="result", **fields):
-    """Returns a row for the feature closed_output.c, which is exact if it has no `lost_name`."""
-    cause = lost_name and f"output /srv/local/{lost_name} is only on the earlier host's disk"
-    return Row(name, description, UNVERIFIED if lost_name else EXACT, cause,
+def define_output_row(name, description, variant, is_lost=False, **fields):
+    """Returns a row for the feature closed_output.c."""
+    cause = "output /srv/local/result is only on the earlier host's disk" if is_lost else ""
+    return Row(name, description, UNVERIFIED if is_lost else EXACT, cause,
                features=[f"paths/closed_output.c {variant}"],
-               **{"host_setup": '[ "$HOST_INDEX" != 1 ] || seq 9 >input', "launch_modes": [NODE],
+               **{"host_setup": '[ "$HOST_INDEX" != 1 ] || seq 3 >input', "launch_modes": [NODE],
                   "is_combinable": False, **fields})
 
 
+def list_local_files(result):
+    return [(path, file) for files in result.local_paths.values()
+            for path, file in files.items() if path.startswith("/srv/local/") and file]
+
+
+def check_no_local_file(result):
+    assert list_local_files(result) == [], list_local_files(result)
+
+
+def define_kept_row(name, description, variant, contents=b"7", file_name="result", mode=0o644,
+                    **fields):
+    """Returns such a row after which one remaining host has the output, and no other new file."""
+    def check_output(result):
+        files = list_local_files(result)
+        assert files == [(f"/srv/local/{file_name}", (mode, contents))], files
+
+    return define_output_row(name, description, variant, check_result=check_output, **fields)
+
+
 OUTPUT_ROWS = [
-    define_output_row("closed_local_output", "The rank has closed an output on the failed host's "
-                      "disk", "write", launch_modes=[NODE, LAUNCHER]),
-    define_output_row("local_output_of_setup", "The setup has written it", "setup"),
-    define_output_row("local_output_of_thread", "A second thread has written it", "thread"),
-    define_output_row("updated_local_output", "The rank has written it through `O_RDWR`", "update",
-                      "input"),
+    define_kept_row("closed_local_output", "The rank has closed an output on the failed host's "
+                    "disk", "write", launch_modes=[NODE, LAUNCHER]),
+    define_kept_row("local_output_after_two_failures", "Its next host fails too", "write",
+                    faults=TWO_FAULTS),
+    define_kept_row("local_output_of_setup", "The setup has written it", "setup"),
+    define_kept_row("local_output_of_thread", "A second thread has written it", "thread"),
+    define_kept_row("updated_local_output", "The rank has written it through `O_RDWR`", "update",
+                    b"7\n2\n3\n", "input"),
+    define_kept_row("local_output_open_at_checkpoint", "It is open at the checkpoint, and is "
+                    "changed in several ways and renamed by a relative name afterwards", "edits",
+                    b"aXc\0\0de", "inner/result", 0o600),
+    define_kept_row("local_output_before_exit", "The rank fails after `tdm_finalize_worker`, and "
+                    "its last call has renamed a local output", "last_call",
+                    faults=[Fault(point="renamed")]),
+    define_kept_row("local_output_of_command", "A command has replaced it by another file",
+                    "command", b"8", launch_modes=[NODE, LAUNCHER]),
+    define_kept_row("local_output_of_logged_command", "A command has written it since the last "
+                    "commit", "logged_command", b"7\n"),
+    define_kept_row("local_output_of_child", "A child has written it through an inherited "
+                    "descriptor", "child", b"seven\n", "input"),
+    define_kept_row("local_output_of_setup_children", "Subprocesses of the setup have written it",
+                    "setup_children", b"7\n"),
+    define_kept_row("local_output_of_wrapper", "A wrapper has written it", "none", b"7\n",
+                    script="#!/bin/sh\n[ $TIDEMARK_RANK != 1 ] || echo 7 >/srv/local/result\n"
+                    "./solver\n", launch_modes=[NODE, LAUNCHER]),
+    define_kept_row("local_output_before_import", "Python has written it before it loads the "
+                    "library", "none", b"7\n", command=[
+                        "/usr/bin/python3", "-c", "import os\nif os.environ['TIDEMARK_RANK'] == '1':"
+                        " print(7, file=open('/srv/local/result', 'w'), flush=True)\n"
+                        "os.execl('solver', 'solver')"]),
+    define_output_row("large_local_output", "The output has over 32 MiB", "large", is_lost=True),
+    define_output_row("conflicting_local_output", "The new host has another file at its path",
+                      "write", is_lost=True, host_setup="echo 8 >result"),
     define_output_row("local_output_in_renamed_directory", "The rank has renamed its directory",
-                      "directory"),
-    define_output_row("local_output_before_exit", "The rank fails after `tdm_finalize_worker`, and "
-                      "its last call has renamed a local output", "last_call",
-                      faults=[Fault(point="renamed")]),
+                      "directory", is_lost=True),
     define_output_row("local_output_on_same_host", "The rank has closed a local output, and only "
-                      "the worker is killed", "write", "", faults=[Fault(WORKER_KILL)]),
-    define_output_row("local_output_of_command", "A command has replaced it by another file",
-                      "command", launch_modes=[NODE, LAUNCHER]),
-    define_output_row("local_output_of_logged_command", "A command has written it since the last "
-                      "commit", "logged_command"),
-    define_output_row("local_output_of_child", "A child has written it through an inherited "
-                      "descriptor", "child", "input"),
-    define_output_row("local_output_of_setup_children", "Subprocesses of the setup have written it",
-                      "setup_children"),
-    define_output_row("local_output_of_wrapper", "A wrapper has written it", "none",
-                      script="#!/bin/sh\ndate >/srv/local/result\n./solver\n",
-                      launch_modes=[NODE, LAUNCHER]),
-    define_output_row("local_output_before_import", "Python has written it before it loads the "
-                      "library", "none", command=[
-                          "/usr/bin/python3", "-c", "import os; print(7, file=open("
-                          "'/srv/local/result', 'w'), flush=True); os.execl('solver', 'solver')"]),
+                      "the worker is killed", "write", faults=[Fault(WORKER_KILL)]),
     define_output_row("removed_outputs_of_commands", "A wrapper and a command leave only "
-                      "directories and empty lock files there", "disposable_commands", "",
-                      script="#!/bin/sh\nrm $(mktemp -p /srv/local)\nexec ./solver\n"),
+                      "directories and empty lock files there", "disposable_commands",
+                      script="#!/bin/sh\nrm $(mktemp -p /srv/local)\nexec ./solver\n",
+                      check_result=check_no_local_file),
     define_output_row("removed_local_outputs", "The rank has removed its local files, or has them "
-                      "in `TMPDIR` or below `.cache`", "disposable", ""),
+                      "in `TMPDIR` or below `.cache`", "disposable",
+                      check_result=check_no_local_file),
 ]
 
 CHILD_CAUSE = "its subprocess uses /srv/local/files"

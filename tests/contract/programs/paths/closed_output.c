@@ -82,10 +82,35 @@ static void run_disposable_commands(void) {
               " && echo 7 >$TMPDIR/file && echo 7 >/srv/shared/work/command_output");
 }
 
+static int edited_descriptor = -1;
+
+static void begin_edits(void) {
+  REQUIRE(mkdir(DIRECTORY "/inner", 0755) == 0 && unlink(DIRECTORY "/input") == 0);
+  edited_descriptor = open(DIRECTORY "/inner/partial", O_WRONLY | O_CREAT, 0644);
+  REQUIRE(write(edited_descriptor, "ab", 2) == 2);
+}
+
+static void finish_edits(void) {
+  const int duplicate = dup(edited_descriptor);
+  REQUIRE(close(edited_descriptor) == 0 && write(duplicate, "cz", 2) == 2);
+  REQUIRE(pwrite(duplicate, "X", 1, 1) == 1 && ftruncate(duplicate, 3) == 0);
+  REQUIRE(pwrite(duplicate, "d", 1, 5) == 1 && fchmod(duplicate, 0600) == 0);
+  const int directory = open(DIRECTORY "/inner", O_RDONLY | O_DIRECTORY);
+  REQUIRE(close(duplicate) == 0 && renameat(directory, "partial", directory, "result") == 0);
+  const int appender = openat(directory, "result", O_WRONLY | O_APPEND);
+  REQUIRE(write(appender, "e", 1) == 1 && close(appender) == 0 && close(directory) == 0);
+}
+
+static void write_large_file(void) {
+  const int descriptor = open(RESULT_PATH, O_WRONLY | O_CREAT, 0644);
+  REQUIRE(pwrite(descriptor, "7", 1, 32 << 20) == 1 && close(descriptor) == 0);
+}
+
 void prepare_process(void) {
   const char* rank = getenv("TIDEMARK_RANK");
   if (rank == NULL || strcmp(rank, "1") != 0) return;
   if (is_variant("setup")) create_file(RESULT_PATH);
+  if (is_variant("edits")) begin_edits();
   if (is_variant("setup_children")) write_in_setup_children();
   if (is_variant("disposable")) write_disposable_files();
 }
@@ -98,8 +123,10 @@ int run_step(int step) {
   if (is_variant("update")) write_file(DIRECTORY "/input", O_RDWR);
   if (is_variant("command")) {
     create_file(PARTIAL_PATH);
-    run_command("cd " DIRECTORY " && gzip <partial >result && rm partial");
+    run_command("cd " DIRECTORY " && tr 7 8 <partial >result && rm partial");
   }
+  if (is_variant("edits")) finish_edits();
+  if (is_variant("large")) write_large_file();
   if (is_variant("child")) update_in_child();
   if (is_variant("disposable_commands")) run_disposable_commands();
   if (is_variant("directory")) write_directory();
