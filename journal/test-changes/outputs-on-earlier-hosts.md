@@ -18,4 +18,4 @@ every call, and the other adds the names. A later, false cause in the job that k
 ## Copies
 
 With [copies](../decisions/copies-of-local-outputs.md), `kept_common_outputs` and most of `OUTPUT_ROWS` require status 0 and the file's exact bytes and mode on a remaining host, instead of status 1 and its name.
-`large_local_output`, `conflicting_local_output` and `local_output_in_renamed_directory` still require the message. The wrappers of those rows write only for rank 1, and a command uses `tr` instead of `gzip`, so that the bytes are known.
+`updated_local_output`, `large_local_output`, `conflicting_local_output` and `local_output_in_renamed_directory` still require the message. The wrappers of those rows write only for rank 1, and a command uses `tr` instead of `gzip`, so that the bytes are known.

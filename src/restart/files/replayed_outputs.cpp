@@ -75,7 +75,15 @@ bool repeat_call(const Call& call, const CallRecord& record) {
   if (const std::optional<PathChange> rename = find_logged_rename(call, record))
     return rename_local_output(rename->source, rename->target);
   bool is_known = false;
-  if (copy) run_with_path_lock([&] { is_known = repeat_descriptor_call(call, record, *copy); });
+  if (copy && copy->is_valid()) {
+    run_with_path_lock([&] { is_known = repeat_descriptor_call(call, record, *copy); });
+  } else if ((call.effect == Effect::write || call.effect == Effect::resize) &&
+             is_application_descriptor(call.get_descriptor())) {
+    // Another descriptor may have truncated the file, and so have given it a new copy.
+    const std::string* const path = get_descriptor_state(call.get_descriptor()).earlier_host_path;
+    if (path != nullptr && find_output_copy(*path))
+      add_local_output(*path, {.is_on_earlier_host = true});
+  }
   return is_known;
 }
 

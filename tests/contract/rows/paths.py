@@ -303,10 +303,10 @@ FOREIGN_ROWS = [
 ]
 
 
-def define_output_row(name, description, variant, is_lost=False, **fields):
-    """Returns a row for the feature closed_output.c."""
-    cause = "output /srv/local/result is only on the earlier host's disk" if is_lost else ""
-    return Row(name, description, UNVERIFIED if is_lost else EXACT, cause,
+def define_output_row(name, description, variant, lost_name="", **fields):
+    """Returns a row for the feature closed_output.c, which is exact if it has no `lost_name`."""
+    cause = lost_name and f"output /srv/local/{lost_name} is only on the earlier host's disk"
+    return Row(name, description, UNVERIFIED if lost_name else EXACT, cause,
                features=[f"paths/closed_output.c {variant}"],
                **{"host_setup": '[ "$HOST_INDEX" != 1 ] || seq 3 >input', "launch_modes": [NODE],
                   "is_combinable": False, **fields})
@@ -338,8 +338,6 @@ OUTPUT_ROWS = [
                     faults=TWO_FAULTS),
     define_kept_row("local_output_of_setup", "The setup has written it", "setup"),
     define_kept_row("local_output_of_thread", "A second thread has written it", "thread"),
-    define_kept_row("updated_local_output", "The rank has written it through `O_RDWR`", "update",
-                    b"7\n2\n3\n", "input"),
     define_kept_row("local_output_open_at_checkpoint", "It is open at the checkpoint, and is "
                     "changed in several ways and renamed by a relative name afterwards", "edits",
                     b"aXc\0\0de", "inner/result", 0o600),
@@ -359,14 +357,17 @@ OUTPUT_ROWS = [
                     "./solver\n", launch_modes=[NODE, LAUNCHER]),
     define_kept_row("local_output_before_import", "Python has written it before it loads the "
                     "library", "none", b"7\n", command=[
-                        "/usr/bin/python3", "-c", "import os\nif os.environ['TIDEMARK_RANK'] == '1':"
+                        "/usr/bin/python3", "-c", "import os\n"
+                        "if os.environ['TIDEMARK_RANK'] == '1':"
                         " print(7, file=open('/srv/local/result', 'w'), flush=True)\n"
                         "os.execl('solver', 'solver')"]),
-    define_output_row("large_local_output", "The output has over 32 MiB", "large", is_lost=True),
+    define_output_row("updated_local_output", "The rank has first written it since the checkpoint, "
+                      "through `O_RDWR`", "update", "input"),
+    define_output_row("large_local_output", "The output has over 32 MiB", "large", "result"),
     define_output_row("conflicting_local_output", "The new host has another file at its path",
-                      "write", is_lost=True, host_setup="echo 8 >result"),
+                      "write", lost_name="result", host_setup="echo 8 >result"),
     define_output_row("local_output_in_renamed_directory", "The rank has renamed its directory",
-                      "directory", is_lost=True),
+                      "directory", lost_name="result"),
     define_output_row("local_output_on_same_host", "The rank has closed a local output, and only "
                       "the worker is killed", "write", faults=[Fault(WORKER_KILL)]),
     define_output_row("removed_outputs_of_commands", "A wrapper and a command leave only "
