@@ -68,7 +68,8 @@ void ProcessResumer::Context::verify_images(Preparation& preparation) const {
                                       get_journal(preparation).get_path().string(),
                                       manifest_path.string()));
   }
-  for (const RankImage& image : preparation.images.images) open_image_files(directory, image);
+  for (const ImageFileDescription& file : preparation.images.list_files())
+    open_image_file(directory, file);
 }
 
 void ProcessResumer::Context::await_lease(Preparation& preparation) const {
