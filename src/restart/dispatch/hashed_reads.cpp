@@ -43,7 +43,9 @@ int64_t hash_data(const Call& call, size_t size_bytes) {
 
 void record_hashed_read() {
   has_hashed_read = true;
-  require_commit_checkpoint(FixedMessage("the program has read more than one interval can log"));
+  // A checkpoint before each output would have all the pages into which the program has read.
+  require_commit_checkpoint(FixedMessage("the program has read more than one interval can log"),
+                            /*is_repeatable=*/true);
 }
 
 }  // namespace
