@@ -11,3 +11,6 @@ Finding: `frozen_tmpdir_stalls_recovery`. Found by the tester of the operator's 
 **Cost and limits.** Each check starts a thread. A node whose write is blocked cannot exit before the thaw.
 
 **Test.** The finding's script shows the warning. One crash still ends the job, which is the open finding `crash_with_frozen_tmpdir`.
+
+**Considered, not built.** `/dev/shm` cannot be frozen, and [now serves](local-store-refuses-tmpdir.md) where `TMPDIR` refuses mappings. As the default it would split the store
+of nodes in containers that share only `TMPDIR`.

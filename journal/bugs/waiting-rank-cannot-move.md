@@ -10,6 +10,8 @@ Findings: `held_rank_blocks_barrier_of_moving_rank` and `waiting_rank_blocks_wit
 - **Rejected, by reading.** An immediate checkpoint of every moving rank would hold one at a release while another still computes.
 - **Tests.** The findings, and `waiting_ranks_move_with_exact_result`. The simulator's workers take such checkpoints too. It showed that the hold
   of a rank which exits after the final barrier never ended, and that polling a hold which delays nothing exhausts its limit of events during a long stall.
-- **Still open.** A rank that waits for a lock moves only after its release.
 
-The open finding `lock_waiter_blocks_withdrawal` shows a remaining case. The auditor of the known issues, a model, wrote it.
+**Waits for a lock.** The auditor of the known issues, a model, showed that case in `lock_waiter_blocks_withdrawal`. No checkpoint can follow an acquire, so the node
+cancels a contended one that has no timeout. The worker takes its checkpoint, and asks again. That costs it its position in the queue, once for each move.
+`drained_lock_waiter_continues` also restores that checkpoint after a crash. The simulator has the cancellation, but its workers take no checkpoint there.
+A waiter that has written or acquired since its last commit still moves only after its release.

@@ -112,6 +112,7 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
                              "checkpoint: slow disk",
                              "checkpoint: input log copied",
                              "checkpoint: part of a commit",
+                             "checkpoint: acquire interrupted for a move",
                              "checkpoint: unprotected worker",
                              "replay: from an interval checkpoint",
                              "replay: holds a lock",

@@ -49,6 +49,7 @@ struct WorkerSession {
   // The commit that awaits a ReturnRequest.
   std::optional<CommitRequest> suspended_commit;
   std::optional<LockId> awaited_lock;
+  bool has_acquire_timeout = false;
   // The ranks that died with `awaited_lock`, which is already in `held_locks`. The grant waits
   // until their shards have forgotten that, so that no later epoch reports it again.
   std::vector<Rank> dead_owners;

@@ -10,6 +10,8 @@ namespace {
 // These count the ticks of ReplayHost::schedule_tick(). The first timeout doubles with each expiry.
 constexpr unsigned kFirstHoldTickCount = 10;
 constexpr unsigned kMaxExpiryCount = 4;
+// Times the square of the number of expiries, for a job that may have stopped using barriers.
+constexpr unsigned kFirstFreeTickCount = 200;
 // A healthy job must not wait longer for a membership store that is down. If the store moves the
 // ranks later, they replay like failed ones.
 constexpr unsigned kConfirmedHoldTickCount = 300;
@@ -115,6 +117,11 @@ MoveReadiness RankMoves::advance_move(Rank rank, Move& move) {
     cancel_moves(rank, "it is not protected");
     return MoveReadiness::immovable;
   }
+  if (record.barrier_count >= move.next_arrival_count) move.free_tick_count = 0;
+  if (move.free_tick_count != 0) {
+    schedule_tick();
+    return MoveReadiness::preparing;
+  }
   const std::optional<CheckpointId> checkpoint = checkpoints_.request_hold(rank);
   if (!checkpoint) {
     request_checkpoint_(rank);
@@ -175,6 +182,17 @@ void RankMoves::release_holds() {
   busy_tick_count_ = idle_tick_count_ = 0;
 }
 
+// Another moving rank may be able to take its checkpoint only when that barrier completes.
+void RankMoves::postpone_holds() {
+  for (auto& [rank, move] : moves_) {
+    const uint64_t arrival_count = get_replica(rank).get_record().barrier_count;
+    if (!checkpoints_.has_hold(rank) || arrival_count == 0 || arrival_count > node_.barrier_count)
+      continue;
+    move.free_tick_count = kFirstFreeTickCount * expiry_count_ * expiry_count_;
+    move.next_arrival_count = arrival_count + 1;
+  }
+}
+
 void RankMoves::schedule_tick() {
   if (std::exchange(is_tick_scheduled_, true)) return;
   node_.replay_host->schedule_tick([this, lifetime = std::weak_ptr(lifetime_)] {
@@ -184,6 +202,13 @@ void RankMoves::schedule_tick() {
 
 void RankMoves::handle_tick() {
   is_tick_scheduled_ = false;
+  bool has_free_rank = false;
+  for (auto& [rank, move] : moves_) {
+    if (move.free_tick_count == 0) continue;
+    --move.free_tick_count;
+    has_free_rank = true;
+  }
+  if (has_free_rank) handle_rank_change();
   std::optional<Rank> held_rank;
   bool is_busy = false;
   bool delays_rank = phase_ == Phase::confirmed;
@@ -208,6 +233,7 @@ void RankMoves::handle_tick() {
     cancel_moves(*held_rank,
                  "the other moving ranks took no checkpoint while it waited at its own");
   } else {
+    if (phase_ == Phase::preparing) postpone_holds();
     release_holds();
   }
   handle_rank_change();

@@ -40,6 +40,9 @@ class RankMoves {
     // The latest trial, and whether it has succeeded.
     std::optional<MoveTrialSubject> trial;
     bool has_passed_trial = false;
+    // After an expiry, the rank runs for these ticks, or until it has this number of arrivals.
+    unsigned free_tick_count = 0;
+    uint64_t next_arrival_count = 0;
   };
 
   const ShardReplica& get_replica(Rank rank) const {
@@ -54,6 +57,8 @@ class RankMoves {
   MoveReadiness advance_trial(Move& move, const MoveTrialSubject& subject);
   void cancel_moves(Rank rank, const std::string& reason);
   void release_holds();
+  // Lets the ranks whose holds expire outside a barrier reach the next one.
+  void postpone_holds();
   void schedule_tick();
   void handle_tick();
 
