@@ -11,4 +11,7 @@ Finding: `crash_exhausts_open_files`, by the tester of stress and limits (a mode
 - **Not fixed.** The need still grows with the workers: each has sockets, pipes and checkpoint files without names, which cannot be closed and reopened.
   The script's job now gets the warning, and finished in 6 of 6 runs. But the checkpoints of the restored ranks still exhausted a survivor's descriptors, which
   left ranks unprotected, so the script now also refuses that message. A whole fix keeps a node's checkpoints in a fixed number of files.
+- **The hang.** In 1 of 8 runs with 51 to 58 workers per node, one survivor had exited, and the other waited for a second machine, which lasts until
+  `--unavailable-timeout`. In four others a node ended with "cannot open directory: Too many open files [/proc]", from `list_processes`. From reading, such a node can exit
+  before the job's end is recorded. Descriptors reserved for the exit should fix that; they were not tried.
 - **Tests.** The script, and `descriptor_shortage_is_reported`.

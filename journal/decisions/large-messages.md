@@ -22,6 +22,12 @@ An exact sum had a vector of digits for each element. It is now one word: the on
 second array. That is 8 bytes for a rank's contribution, and about 16 for a merged sum. The arrays are immutable and shared, so the many copies of a request or a release cost nothing.
 The price is that a short contribution to a slot with a long array copies that array.
 
+| Two local nodes, three alternating runs | Before | After |
+|---|---|---|
+| Barrier with 2 sums, µs | 164 to 218 | 139 to 240 |
+| Barrier with 1,024 sums, ms | 7.6 to 8.3 | 4.5 to 5.0 |
+| Barrier with a sum of 1 MiB, ms | 243 to 320 | 28 to 37 |
+
 A root with 63 children would still receive 63 whole subtotals at once. Large ones therefore travel up slot by slot on the control lane, whose reader merges each before it reads on.
 
 A node discards the arrays of a total if that, the stored contributions and the copies of the results exceed its memory limit. Reading such a result is an error. The barrier itself succeeds, because the library's

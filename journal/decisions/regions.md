@@ -34,7 +34,7 @@ bounded table of hot spots, which exists only with `--report`.
 | Diffs in outboxes and logs | All replicas of the homes have applied them, and skip them by their interval |
 | Writes to combined pages, which the writers keep for one more barrier | Every shard logs that it has applied them, as a new home does |
 | Late pages, and copies for joining replicas | Every node frees the range again at the release, after all logs are replicated |
-| A survey of first touches with a freed region that nobody accessed | The root ends it |
+| A survey of first touches with a freed region that nobody accessed | The root ends it. Without that, `freed_region_survey_moves_successor` reads zeros |
 | Replays | The input log has the removal of each page, and the contents of its successor |
 | A resume | It retires the ranges that the snapshot's barrier has freed |
 

@@ -56,7 +56,7 @@ TEST(Simulator, ReusedAddressesKeepAllPromises) {
                                     .has_replay_replication = has_replays,
                                     .extensions = {.has_link_stalls = true,
                                                    .has_array_programs = true,
-                                                   .has_first_touch_surveys = has_replays,
+                                                   .has_page_orders = has_replays,
                                                    .has_address_reuse = true}});
     EXPECT_THAT(result.violations, IsEmpty());
     EXPECT_GT(result.coverage["region: address reused"], 0);
