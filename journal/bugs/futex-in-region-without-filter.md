@@ -7,4 +7,5 @@ model). It is open.
   After a signal, glibc aborts with "The futex facility returned an unexpected error code".
 - **Cause.** The restarted call fails with `EFAULT` on the protected page. `emulate_futex` repeats such a call, but only
   the call filter of automatic restart reaches it.
-- **Fix.** None was tried. The finding's `FINDING.md` has a proposal.
+- **Fix.** None was built. Two were rejected by reading. The filter of `FINDING.md` would kill a thread that blocks `SIGSYS`, because that mode does not
+  trap `sigprocmask`. Wrappers that poll would have to replace every wait of mutexes, conditions, semaphores, barriers and read-write locks.

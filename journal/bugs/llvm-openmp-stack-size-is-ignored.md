@@ -13,6 +13,7 @@ The tester of OpenMP regions and automatic restart, a model, found it.
 | Option | Why not |
 |---|---|
 | Initialize at the program's first call | That call becomes an event in every such program, and a crash between a following output and the next commit loses the rank |
+| The same with an [interval checkpoint](../decisions/interval-checkpoints.md) (by reading) | That closes the window, but the runtime's writable mapping in `/dev/shm` must stay outside the log. That needs a wrapper for each of its entry points, also with `--openmp native` |
 | Pass changed variables to `kmp_set_defaults` | A program that sets `OMP_NUM_THREADS` for its subprocesses, after its own first call, would change its own team |
 | `omp_pause_resource_all`, and initialize again | It discards what the program has set through calls |
 
