@@ -14,3 +14,13 @@ From the diffs: accepted. Each applies an upgrade step of the changelog. `replay
 that deadlocked is deleted. It now shows only that a checkpoint request during a delayed restore does not hang.
 
 Not checked: no script was run.
+
+## A second review, also by a model that did not write the changes
+
+It found `isolated_node_evicts_healthy_peer` and `slurm_redirected_step_fails_job` as strict as before.
+
+`replay_failure_in_checkpoint_hangs` had become weaker, because no replay failed in it. The script now has the reviewer's repair: the file stays
+open, and is removed instead of truncated. Only status 1 with the file's name passes.
+
+The reviewer also noticed that the clause "the owner can change the mode" of `is_modifiable` had no test since `UsersOwnFileIsNotInstalled`
+was deleted. `ReadOnlyPathIsNotInstalledIfTheUserOwnsIt` checks it as the user `nobody`, and fails without that clause.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -164,6 +166,29 @@ TEST_F(PathClassifierTest, UnmodifiablePathIsInstalledUnlessItsMountIsMissing) {
   EXPECT_EXIT(check_as_user(""), testing::ExitedWithCode(0), "");
   EXPECT_EXIT(check_as_user("9 1 0:9 / /usr/share rw - nfs4 server:/ rw\n"),
               testing::ExitedWithCode(1), "");
+}
+
+// The read-only directory is the root of a mount, so no directory above it is examined.
+TEST_F(PathClassifierTest, ReadOnlyPathIsNotInstalledIfTheUserOwnsIt) {
+  if (::geteuid() != 0) GTEST_SKIP() << "files of two owners need root";
+  const fs::path directory = root_ / "local";
+  fs::permissions(root_, fs::perms::group_exec | fs::perms::others_exec, fs::perm_options::add);
+  const auto check_as_user = [&](uid_t owner_id) {
+    const std::string options = fmt::format("mode=555,uid={}", owner_id);
+    if (::unshare(CLONE_NEWNS) != 0 ||
+        ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        ::mount("tmpfs", directory.c_str(), "tmpfs", 0, options.c_str()) != 0) {
+      std::_Exit(2);
+    }
+    if (::setuid(kNobodyId) != 0) std::_Exit(2);
+    ::prctl(PR_SET_DUMPABLE, 1);
+    first_host_.mounts =
+        MountTable(fmt::format("9 1 0:9 / {} rw - tmpfs tmpfs rw\n", directory.native()));
+    fmt::print(stderr, "{}", check_path("local/absent"));
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(check_as_user(0), testing::ExitedWithCode(0), "^$");
+  EXPECT_EXIT(check_as_user(kNobodyId), testing::ExitedWithCode(0), "absent, which may differ");
 }
 
 TEST(MountTable, FindsTheInnermostAndLatestMount) {

@@ -1,4 +1,4 @@
-/* Rank 1 writes a file, and waits at a barrier until the file "resume" exists. */
+/* Rank 1 writes a file that stays open, and waits at a barrier until the file "resume" exists. */
 #include <stdio.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
@@ -8,7 +8,7 @@ int main(void) {
   if (tdm_get_rank() == 1) {
     FILE* file = fopen("result.txt", "w");
     fputs("result\n", file);
-    fclose(file);
+    fflush(file);
   }
   /* A checkpoint follows the write, and no later call is logged. */
   for (int step = 0; step < 40; ++step) {
