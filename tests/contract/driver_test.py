@@ -42,6 +42,22 @@ class DriverTest(unittest.TestCase):
         self.assertEqual(classify_changes(output=b"rank 1 a\nrank 0 a\nrank 0 b\n",
                                           errors=b"tidemark: epoch 2\n"), EXACT)
 
+    def test_resumed_job_may_only_repeat_the_end_of_the_killed_stream(self):
+        for killed, resumed, outcome in (
+                (b"rank 0 a\nrank 1 a\n", b"rank 0 b\n", EXACT),
+                (REFERENCE.output, b"rank 0 b\nrank 1 a\n", EXACT),
+                (b"rank 0 a\nrank 1 \nrank", b"rank 0 b\nrank 1 a\n", EXACT),
+                (b"rank 1 a\n", b"rank 0 b\n", verdict.SILENT),
+                (b"rank 0 a\nrank 1 ", b"rank 0 b\n", verdict.SILENT),
+                (b"rank 0 a\nrank 0 c\n", b"rank 0 b\nrank 1 a\n", verdict.SILENT),
+                (b"rank 0 a\nrank 0 a\n", b"rank 0 b\nrank 1 a\n", verdict.SILENT),
+                (REFERENCE.output, b"rank 0 a\n", verdict.SILENT),
+                (REFERENCE.output, b"rank 0 b\nrank 0 b\n", verdict.SILENT),
+                (b"other\n", REFERENCE.output, verdict.SILENT)):
+            result = verdict.join_attempts(REFERENCE, dataclasses.replace(
+                REFERENCE, killed_output=killed, killed_errors=b"", output=resumed))
+            self.assertEqual(verdict.classify_result(REFERENCE, result), outcome, (killed, resumed))
+
     def test_unverified_needs_the_cause_and_a_finished_computation(self):
         row = Row("name", "", UNVERIFIED, "/tmp/x")
         changes = {"exit_statuses": [1, 1], "messages": MARK}

@@ -4,7 +4,8 @@ import dataclasses
 import random
 
 from driver.job import WORKER_COUNT
-from driver.table import EXACT, HOST_KILL, HOST_PAUSE, STEP_COUNT, WORKER_KILL, Fault, Row
+from driver.table import (EXACT, HOST_KILL, HOST_PAUSE, JOB_KILL, STEP_COUNT, WORKER_KILL, Fault,
+                          Row)
 
 FAULT_KINDS = (HOST_KILL, HOST_KILL, WORKER_KILL, HOST_PAUSE)
 STEP_POINTS = ("step", "barrier", "output")
@@ -12,6 +13,7 @@ STEP_POINTS = ("step", "barrier", "output")
 BOUNDARY_POINTS = ("setup", "init", "step1", "exit")
 # The name, the value and the probability.
 RANDOM_OPTIONS = (("--replication", "replay", 0.5), ("--max-replay-time", "0.01", 0.25))
+OWN_ETCD_PROBABILITY = LLVM_OPENMP_PROBABILITY = 0.25
 
 
 def list_feature_paths(row):
@@ -20,6 +22,10 @@ def list_feature_paths(row):
 
 def list_option_names(row):
     return {option.partition("=")[0] for option in row.options if option.startswith("--")}
+
+
+def has_solver_points(row):
+    return not row.program or row.program.startswith("solver/")
 
 
 def can_combine(first, second):
@@ -78,6 +84,26 @@ def draw_faults(generator):
     return [fault]
 
 
+def draw_job_kill_faults(generator):
+    """A third of the jobs have an ordinary fault before their snapshot."""
+    faults = [draw_fault(generator, 2, 2)] if generator.random() < 1 / 3 else []
+    snapshot_step = generator.randint(4 if faults else 1, STEP_COUNT - 1)
+    return [*faults, dataclasses.replace(
+        draw_fault(generator, snapshot_step + 1, STEP_COUNT), kind=JOB_KILL,
+        snapshot_point=f"step{snapshot_step}",
+        delay_seconds=generator.choice((0, round(10 ** generator.uniform(-4, -1.5), 5))))]
+
+
+def draw_environment(row, seed):
+    """It has its own generator, so that it changes neither the rows nor the faults of a seed."""
+    generator = random.Random(f"{seed} environment")
+    row = dataclasses.replace(row, uses_own_etcd=generator.random() < OWN_ETCD_PROBABILITY)
+    if generator.random() >= LLVM_OPENMP_PROBABILITY or row.program or row.uses_python():
+        return row
+    return dataclasses.replace(row, uses_llvm_openmp=True,
+                               environment={"OMP_WAIT_POLICY": "passive", **row.environment})
+
+
 def redirects_shell_messages(row):
     """A shell's message about its killed child then makes the result unverified."""
     return "2>" in " ".join([row.script, *row.get_arguments()])
@@ -88,10 +114,11 @@ def must_be_exact(parts, faults):
     return all(part.outcome == EXACT and list(part.faults) == list(Row.faults)
                and not ((part.features or part.program) and fault.delay_seconds)
                and not (fault.kind == WORKER_KILL and redirects_shell_messages(part))
+               and not (fault.kind == JOB_KILL and part.starts_subprocess)
                and fault.point not in BOUNDARY_POINTS for part in parts for fault in faults)
 
 
-def draw_combination(rows, seed):
+def draw_combination(rows, seed, has_job_kill=False):
     """Returns a row and a launch mode. A new row of the table changes few seeds' results."""
     generator = random.Random(seed)
     part_count = generator.randint(1, 3)
@@ -100,12 +127,14 @@ def draw_combination(rows, seed):
     # One part that is not exact would hide the differences of the others, so most have none.
     if generator.random() < 0.7:
         candidates = [row for row in candidates if row.outcome == EXACT] or candidates
+    if has_job_kill:
+        candidates = [row for row in candidates if has_solver_points(row)]
     row, parts = candidates[0], candidates[:1]
     for candidate in candidates[1:]:
         if len(parts) < part_count and can_combine(row, candidate):
             row, parts = combine_rows(row, candidate), [*parts, candidate]
-    faults = draw_faults(generator)
-    if row.program and not row.program.startswith("solver/"):
+    faults = draw_job_kill_faults(generator) if has_job_kill else draw_faults(generator)
+    if not has_solver_points(row):
         # Another program has only the points of its own row.
         own_faults = next(part.faults for part in parts if part.program)
         faults = [dataclasses.replace(fault, kind=faults[0].kind) for fault in own_faults]
@@ -116,7 +145,9 @@ def draw_combination(rows, seed):
     for name, value, probability in RANDOM_OPTIONS:
         if generator.random() < probability and not list_option_names(row) & {name, "--restart"}:
             options.append(f"{name}={value}")
+    row = draw_environment(row, seed)
+    suffix = " (own etcd)" * row.uses_own_etcd + " (LLVM OpenMP)" * row.uses_llvm_openmp
     row = dataclasses.replace(
-        row, name=f"seed {seed}: {row.name}", faults=faults, options=options, cause="",
+        row, name=f"seed {seed}: {row.name}{suffix}", faults=faults, options=options, cause="",
         outcome=EXACT if must_be_exact(parts, faults) else None, check_result=None)
     return row, generator.choice(row.launch_modes)

@@ -91,20 +91,33 @@ class Host:
         subprocess.run(["nsenter", f"--target={self.init_id}", "--pid", "sh", "-c",
                         f"kill -{int(signal_number)} {process_id}"])
 
+    def read_process_file(self, process_id, name):
+        return Path(f"/proc/{self.init_id}/root/proc/{process_id}/{name}").read_text()
+
+    def read_status_field(self, process_id, name):
+        return self.read_process_file(process_id, "status").partition(f"\n{name}:")[2].split()[0]
+
+    def is_signal_pending(self, process_id, signal_number):
+        return int(self.read_status_field(process_id, "ShdPnd"), 16) >> (signal_number - 1) & 1
+
+    def deliver_signal_to_node(self, worker_id, signal_number):
+        """Returns once the nearest `tidemark` above `worker_id` has accepted the signal."""
+        node_id = worker_id
+        while self.read_process_file(node_id, "comm") != "tidemark\n":
+            node_id = int(self.read_status_field(node_id, "PPid"))
+        self.signal_process(node_id, signal_number)
+        while self.is_signal_pending(node_id, signal_number):
+            time.sleep(0.005)
+
     def terminate_node(self, worker_id):
         """Sends SIGTERM to the parent of `worker_id`, and returns once that worker has it too."""
         self.has_failed = True
-        status_path = Path(f"/proc/{self.init_id}/root/proc/{worker_id}/status")
-
-        def read_field(name):
-            return status_path.read_text().partition(f"\n{name}:")[2].split()[0]
-
         # A stopped process keeps the signal pending.
         self.signal_process(worker_id, signal.SIGSTOP)
-        while read_field("State") != "T":
+        while self.read_status_field(worker_id, "State") != "T":
             time.sleep(0.005)
-        self.signal_process(int(read_field("PPid")), signal.SIGTERM)
-        while not int(read_field("ShdPnd"), 16) >> (signal.SIGTERM - 1) & 1:
+        self.signal_process(int(self.read_status_field(worker_id, "PPid")), signal.SIGTERM)
+        while not self.is_signal_pending(worker_id, signal.SIGTERM):
             time.sleep(0.005)
         self.signal_process(worker_id, signal.SIGCONT)
 

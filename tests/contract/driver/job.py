@@ -3,6 +3,7 @@
 import dataclasses
 import os
 import pickle
+import re
 import shutil
 import signal
 import stat
@@ -16,14 +17,16 @@ from pathlib import Path
 
 from driver import hosts
 from driver.programs import JOB_PREFIX, JOB_SUPPORT_DIRECTORY
-from driver.table import (CONTRACT_DIRECTORY, HOST_KILL, HOST_PAUSE, LAUNCHER, NODE_SIGTERM,
-                          WORKER_KILL, WORKER_SIGTERM, Row)
+from driver.table import (CONTRACT_DIRECTORY, HOST_KILL, HOST_PAUSE, JOB_KILL, LAUNCHER,
+                          NODE_SIGTERM, WORKER_KILL, WORKER_SIGTERM, Row)
 
 WORKER_COUNT = 3
 POLL_INTERVAL_SECONDS = 0.005
 WORKING_DIRECTORY = Path("/srv/shared/work")
 RUN_DIRECTORY = Path("/srv/shared/run")
+SNAPSHOT_DIRECTORY = Path("/srv/shared/snapshots")
 CONTROL_DIRECTORY = Path("/srv/control")
+SNAPSHOT_MESSAGE = re.compile(rb"wrote the snapshot|the snapshot of barrier \d+ FAILED")
 LOGIN_ENVIRONMENT = {
     "PATH": f"{JOB_PREFIX}/bin:/usr/bin:/bin:/usr/sbin:/sbin", "HOME": "/srv/shared/home",
     "PYTHONPATH": f"{JOB_PREFIX}/share/tidemark/python:{JOB_SUPPORT_DIRECTORY}",
@@ -61,6 +64,9 @@ class JobResult:
     finished_ranks: set
     # For each injected fault: whether another process has continued the rank.
     restarts: list
+    # After a JOB_KILL, `output` and `errors` belong to the resumed job, and these to the first.
+    killed_output: bytes | None = None
+    killed_errors: bytes | None = None
 
 
 @dataclasses.dataclass(frozen=True)
@@ -110,6 +116,10 @@ class Job:
         self.hosts = [hosts.Host(index, self.row.runs_as_root)
                       for index in range(max(WORKER_COUNT, failure_count + 2))]
         self.variables = dict(self.row.environment, CONTRACT_FEATURES=request.feature_list)
+        self.run_directory = RUN_DIRECTORY
+        self.killed_output = self.killed_errors = None
+        # The standard error of the launcher or the nodes that a JOB_KILL has ended.
+        self.killed_messages = ""
         # By host, or by None for the launcher.
         self.processes = {}
         # For each injected fault: the victim's passage, and all passages before the fault.
@@ -129,20 +139,20 @@ class Job:
                 shutil.chown(path, hosts.NOBODY_ID, hosts.NOBODY_ID)
         (CONTROL_DIRECTORY / "login_environment").write_text(
             " ".join(f"{name}={value}" for name, value in LOGIN_ENVIRONMENT.items()))
-        setups = [(self.hosts[0], WORKING_DIRECTORY, self.row.shared_setup)] + [
-            (host, "/srv/local", self.row.host_setup) for host in self.hosts]
-        for host, directory, code in setups:
-            if code:
-                subprocess.run(host.build_command(directory, ["bash", "-ec", code]), check=True,
-                               env=dict(LOGIN_ENVIRONMENT, HOST_INDEX=str(host.index)))
+        run_setup(self.hosts[0], WORKING_DIRECTORY, self.row.shared_setup)
 
     def list_options(self):
-        options = ["--hosts", ",".join(host.address for host in self.hosts),
-                   "--membership-directory", "/srv/shared/membership"]
+        options = ["--hosts", ",".join(host.address for host in self.hosts)]
+        if not self.row.uses_own_etcd:
+            options += ["--membership-directory", "/srv/shared/membership"]
+        if self.row.has_job_kill():
+            options += ["--snapshot-directory", str(SNAPSHOT_DIRECTORY)]
+        if self.killed_output is not None:
+            options += ["--resume", str(SNAPSHOT_DIRECTORY)]
         if len(self.hosts) > WORKER_COUNT:
             options += ["--spares", str(len(self.hosts) - WORKER_COUNT)]
         if self.row.has_run_directory:
-            options += ["--run-directory", str(RUN_DIRECTORY)]
+            options += ["--run-directory", str(self.run_directory)]
         if any(fault.kind == HOST_PAUSE for fault in self.row.faults) and (
                 "--failure-timeout" not in self.row.options):
             options += ["--failure-timeout", "2"]
@@ -167,6 +177,8 @@ class Job:
         return process
 
     def start_nodes(self):
+        for host in self.hosts:
+            run_setup(host, "/srv/local", self.row.host_setup)
         if self.request.launch_mode == LAUNCHER:
             # The replacement of ssh needs these capabilities to enter a host, and then drops them.
             user_command = hosts.get_user_command(
@@ -177,9 +189,9 @@ class Job:
                  *self.list_options()], dict(LOGIN_ENVIRONMENT, TMPDIR="/srv/shared/home"))
             return
         environment = {**LOGIN_ENVIRONMENT, **self.variables, "TIDEMARK_SECRET": uuid.uuid4().hex}
-        for host in self.hosts:
+        for index, host in enumerate(self.hosts):
             self.processes[host] = self.start_process(host.build_command(WORKING_DIRECTORY, [
-                "tidemark", "node", "--node-index", str(host.index), *self.list_options()]),
+                "tidemark", "node", "--node-index", str(index), *self.list_options()]),
                 environment)
 
     def list_surviving_processes(self):
@@ -197,8 +209,46 @@ class Job:
             time.sleep(POLL_INTERVAL_SECONDS)
         return None
 
-    def find_held_passage(self, fault):
-        return find_passage("held", fault.rank, fault.point)
+    def wait_for_hold(self, rank, point):
+        """Returns the passage, or None if the job has ended before `point`."""
+        self.wait_until(lambda: find_passage("held", rank, point) or self.has_ended())
+        return find_passage("held", rank, point)
+
+    def find_host(self, passage):
+        return next(host for host in self.hosts if host.name == passage.host_name)
+
+    def request_snapshot(self, fault):
+        """Returns false if the job has ended before the snapshot's point."""
+        passage = self.wait_for_hold(fault.rank, fault.snapshot_point)
+        if passage is None:
+            return False
+        arm_point(fault.rank, fault.point)
+        self.find_host(passage).deliver_signal_to_node(passage.process_id, signal.SIGUSR1)
+        release_point(fault.rank, fault.snapshot_point)
+        return True
+
+    def kill_job(self):
+        for host in self.hosts:
+            host.pause_processes()
+        if launcher := self.processes.get(None):
+            launcher.kill()
+        for host in self.hosts:
+            host.kill_processes()
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+
+    def resume_job(self):
+        self.killed_output, self.killed_errors = self.read_streams()
+        self.killed_messages = Path("/srv/disk/errors").read_text(errors="replace")
+        for path in [Path("/srv/disk/errors"), *Path("/srv/disk").glob("output-*")]:
+            path.unlink()
+        self.hosts = [hosts.Host(len(self.hosts) + index, self.row.runs_as_root)
+                      for index in range(WORKER_COUNT)]
+        self.run_directory = RUN_DIRECTORY.with_name("resumed_run")
+        self.processes = {}
+        self.deadline = time.monotonic() + self.row.timeout_seconds
+        self.start_nodes()
 
     def has_successor(self, fault, victim, earlier_passages):
         earlier_processes = {passage.get_process() for passage in earlier_passages
@@ -210,12 +260,14 @@ class Job:
 
     def inject_fault(self, fault, next_fault):
         """Returns false if the job has ended before the fault's point."""
-        self.wait_until(lambda: self.find_held_passage(fault) or self.has_ended())
-        victim = self.find_held_passage(fault)
-        if victim is None:
+        if fault.kind == JOB_KILL and not self.request_snapshot(fault):
+            return False
+        victim = self.wait_for_hold(fault.rank, fault.point)
+        if victim is None or (fault.kind == JOB_KILL and not self.wait_until(
+                lambda: SNAPSHOT_MESSAGE.search(Path("/srv/disk/errors").read_bytes()))):
             return False
         if next_fault:
-            arm_point(next_fault.rank, next_fault.point)
+            arm_point(next_fault.rank, next_fault.get_first_point())
         if fault.exited_rank is not None:
             victim = self.wait_until(lambda: find_passage("passed", fault.exited_rank, "exit"))
             if victim is None:
@@ -225,11 +277,13 @@ class Job:
             arm_point(fault.rank, "finish")
             release_point(fault.rank, fault.point)
             time.sleep(fault.delay_seconds)
-        host = next(host for host in self.hosts if host.name == victim.host_name)
+        host = self.find_host(victim)
         earlier_passages = list_passages("passed")
         self.injections.append((fault, victim, earlier_passages))
         if fault.kind == HOST_KILL:
             host.kill_processes()
+        elif fault.kind == JOB_KILL:
+            self.kill_job()
         elif fault.kind == HOST_PAUSE:
             host.pause_processes()
         elif fault.kind == NODE_SIGTERM:
@@ -244,23 +298,26 @@ class Job:
             self.wait_until(
                 lambda: self.has_successor(fault, victim, earlier_passages) or self.has_ended())
             host.resume_processes()
+        elif fault.kind == JOB_KILL:
+            self.resume_job()
         return True
 
     def read_streams(self):
         """Returns the standard output and the standard error that the job has delivered."""
-        if self.request.launch_mode == LAUNCHER or not (RUN_DIRECTORY / "tidemark-output").is_dir():
+        if (self.request.launch_mode == LAUNCHER
+                or not (self.run_directory / "tidemark-output").is_dir()):
             outputs = [path.read_bytes() for path in sorted(Path("/srv/disk").glob("output-*"))]
             return b"".join(outputs), Path("/srv/disk/errors").read_bytes()
         process = subprocess.run(
             [*hosts.get_user_command(self.row.runs_as_root), "tidemark", "output",
-             "--run-directory", RUN_DIRECTORY], env=LOGIN_ENVIRONMENT, capture_output=True)
+             "--run-directory", self.run_directory], env=LOGIN_ENVIRONMENT, capture_output=True)
         return process.stdout, process.stderr
 
     def run_job(self):
         self.create_files()
         faults = list(self.row.faults) if self.request.has_faults else []
         if faults:
-            arm_point(faults[0].rank, faults[0].point)
+            arm_point(faults[0].rank, faults[0].get_first_point())
         self.start_nodes()
         for fault, next_fault in zip(faults, [*faults[1:], None]):
             if not self.inject_fault(fault, next_fault):
@@ -282,13 +339,20 @@ class Job:
         return JobResult(
             exit_statuses=[process.poll() for process in self.list_surviving_processes()],
             has_timed_out=not has_exited, output=output, errors=errors,
-            messages=Path("/srv/disk/errors").read_text(errors="replace"),
+            messages=self.killed_messages + Path("/srv/disk/errors").read_text(errors="replace"),
             files=read_tree(Path("/srv/server/work")), run_files=read_tree(Path("/srv/server/run")),
             local_paths={host.name: host.list_local_paths()
                          for host in self.hosts if not host.has_failed},
             finished_ranks={passage.rank for passage in list_passages("passed")
                             if passage.point == "finish"},
-            restarts=[self.has_successor(*injection) for injection in self.injections])
+            restarts=[self.has_successor(*injection) for injection in self.injections],
+            killed_output=self.killed_output, killed_errors=self.killed_errors)
+
+
+def run_setup(host, directory, code):
+    if code:
+        subprocess.run(host.build_command(directory, ["bash", "-ec", code]), check=True,
+                       env=dict(LOGIN_ENVIRONMENT, HOST_INDEX=str(host.index)))
 
 
 def fill_pipe(descriptor, contents):

@@ -5,7 +5,7 @@ import shlex
 import subprocess
 import threading
 
-from driver.table import PROGRAMS_DIRECTORY
+from driver.table import OPENMP_FEATURE, PROGRAMS_DIRECTORY
 
 SOLVER_DIRECTORY = PROGRAMS_DIRECTORY / "solver"
 # The paths at which a job sees the installation and libcrash_points.so.
@@ -61,11 +61,13 @@ class ProgramBuilder:
             f"{JOB_SUPPORT_DIRECTORY}/libcrash_points.so": self.library_path,
             f"{JOB_SUPPORT_DIRECTORY}/crash_points.py": SOLVER_DIRECTORY / "crash_points.py"}
         entries = []
-        for index, feature in enumerate(row.features):
+        features = [(feature, row.build_flags, row.c_compiler) for feature in row.features]
+        if row.uses_llvm_openmp:
+            features.append((OPENMP_FEATURE, "-fopenmp", "clang"))
+        for index, (feature, flags, c_compiler) in enumerate(features):
             path, _, variant = feature.partition(" ")
             suffix = "py" if row.uses_python() else "so"
             copy_path = f"{JOB_SUPPORT_DIRECTORY}/feature{index}.{suffix}"
-            files[copy_path] = self.build_file(path, f"-shared -fPIC {row.build_flags}",
-                                               row.c_compiler)
+            files[copy_path] = self.build_file(path, f"-shared -fPIC {flags}", c_compiler)
             entries.append(f"{copy_path}={variant}")
         return files, ";".join(entries)

@@ -38,7 +38,8 @@ class Runner:
         elif set(reference.exit_statuses) != {0}:
             return "ERROR", ["the undisturbed job failed"], describe_job("undisturbed", reference)
         else:
-            result = self.run_job(row, launch_mode, has_faults=True)
+            result = verdict.join_attempts(reference,
+                                           self.run_job(row, launch_mode, has_faults=True))
         outcome = verdict.classify_result(reference, result)
         details = verdict.list_differences(reference, result) + describe_job("job", result)
         if self.is_verbose:

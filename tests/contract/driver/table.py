@@ -11,10 +11,12 @@ EXACT, UNVERIFIED, REFUSED = "exact", "unverified", "refused"
 NODE, LAUNCHER = "node", "launcher"
 HOST_KILL, WORKER_KILL, WORKER_SIGTERM, HOST_PAUSE = (
     "host_kill", "worker_kill", "worker_sigterm", "host_pause")
-NODE_SIGTERM = "node_sigterm"
+NODE_SIGTERM, JOB_KILL = "node_sigterm", "job_kill"
 STEP_COUNT = 6
+OPENMP_FEATURE = "ordinary/openmp_sum.c"
 # The modules of rows/.
-RULES = ("ordinary", "wrappers", "second_start", "paths", "output", "process_state", "ambiguity")
+RULES = ("ordinary", "wrappers", "second_start", "paths", "output", "process_state", "ambiguity",
+         "resume")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -26,6 +28,9 @@ class Fault:
     the rank continues for that time before it fails, but not beyond `finish`. With
     `exited_rank`, the fault hits the host of that rank instead, `delay_seconds` after it has passed
     `exit`, while `rank` waits at `point`.
+
+    JOB_KILL requests a snapshot while `rank` waits at `snapshot_point`, kills all hosts at `point`,
+    and resumes the job on new ones. It must be the last fault, two barriers after its snapshot.
     """
 
     kind: str = HOST_KILL
@@ -33,10 +38,15 @@ class Fault:
     rank: int = 1
     delay_seconds: float = 0
     exited_rank: int | None = None
+    snapshot_point: str = "step2"
+
+    def get_first_point(self):
+        return self.snapshot_point if self.kind == JOB_KILL else self.point
 
     def __str__(self):
         delay = f"+{self.delay_seconds}" if self.delay_seconds else ""
-        return f"{self.kind}:{self.point}{delay}:{self.rank}"
+        snapshot = f":{self.snapshot_point}" if self.kind == JOB_KILL else ""
+        return f"{self.kind}:{self.point}{delay}:{self.rank}{snapshot}"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -85,6 +95,10 @@ class Row:
     faults: Sequence[Fault] = (Fault(),)
     launch_modes: Sequence[str] = (NODE, LAUNCHER)
     has_run_directory: bool = True
+    # Otherwise the job has a --membership-directory.
+    uses_own_etcd: bool = False
+    # Adds OPENMP_FEATURE, built with Clang, to the `features` of the solver in C.
+    uses_llvm_openmp: bool = False
     # For each job.
     timeout_seconds: float = 120
     # Otherwise the setups and the job run as the user nobody.
@@ -102,6 +116,8 @@ class Row:
     # Whether a successor must wait for the end of a pause, as for a lock that the paused host holds
     # on the shared file system. Random combinations then kill that host instead.
     waits_for_paused_host: bool = False
+    # Whether a step starts a subprocess, which makes the result of a JOB_KILL unverified.
+    starts_subprocess: bool = False
     # The module in rows/, which load_rows() sets.
     rule: str = ""
 
@@ -112,6 +128,9 @@ class Row:
 
     def has_own_command(self):
         return self.get_arguments() != list(Row.command)
+
+    def has_job_kill(self):
+        return any(fault.kind == JOB_KILL for fault in self.faults)
 
     def uses_python(self):
         return any(path.partition(" ")[0].endswith(".py")

@@ -1,6 +1,7 @@
 """Compares a job that had faults with an undisturbed one, and with its row."""
 
 import collections
+import dataclasses
 import difflib
 import re
 
@@ -15,14 +16,55 @@ MESSAGE = re.compile(rb"(?m)^(tidemark\b.*|\S+: line \d+: +\d+ (Killed|Terminate
                      rb"|Killed|Terminated)\n(  .*\n)*")
 
 
-def normalize_stream(contents):
+def group_lines(contents):
     """Keeps the order among the lines that start with `rank R `, and sorts the other lines."""
     lines_by_prefix = collections.defaultdict(list)
     for line in contents.splitlines(keepends=True):
         match = RANK_PREFIX.match(line)
         lines_by_prefix[match[0] if match else b""].append(line)
     lines_by_prefix[b""].sort()
-    return b"".join(b"".join(lines) for _, lines in sorted(lines_by_prefix.items()))
+    return lines_by_prefix
+
+
+def normalize_stream(contents):
+    return b"".join(b"".join(lines) for _, lines in sorted(group_lines(contents).items()))
+
+
+def remove_repeated_lines(expected_lines, killed_lines, resumed_lines):
+    """For the lines of one rank, of which the kill may have left the last one incomplete."""
+    head_lines = expected_lines[:len(killed_lines)]
+    if not b"".join(head_lines).startswith(b"".join(killed_lines).removesuffix(b"\n")):
+        return killed_lines
+    return killed_lines[:max(0, len(expected_lines) - len(resumed_lines))]
+
+
+def remove_repeated_unordered_lines(expected_lines, killed_lines, resumed_lines):
+    """For the lines without a rank."""
+    expected, killed, resumed = map(collections.Counter,
+                                    (expected_lines, killed_lines, resumed_lines))
+    wrong_lines = [line for line in (killed - expected).elements() if line in expected or not any(
+        whole_line.startswith(line.removesuffix(b"\n")) for whole_line in resumed)]
+    return [*(killed & (expected - resumed)).elements(), *wrong_lines]
+
+
+def join_streams(expected_stream, killed_stream, resumed_stream):
+    """The resumed job may repeat the end of `killed_stream`, and repeats its incomplete line."""
+    streams = (expected_stream, killed_stream[:killed_stream.rfind(b"\n") + 1], resumed_stream)
+    expected, killed, resumed = (group_lines(MESSAGE.sub(b"", stream)) for stream in streams)
+    lines = []
+    for prefix in sorted({*killed, *resumed}):
+        remove_lines = remove_repeated_lines if prefix else remove_repeated_unordered_lines
+        lines += remove_lines(expected[prefix], killed[prefix], resumed[prefix]) + resumed[prefix]
+    return b"".join(sorted(lines, key=lambda line: not line.endswith(b"\n")))
+
+
+def join_attempts(reference, result):
+    """Returns `result` with the streams of both jobs, if it had a JOB_KILL."""
+    if result.killed_output is None:
+        return result
+    return dataclasses.replace(
+        result, output=join_streams(reference.output, result.killed_output, result.output),
+        errors=join_streams(reference.errors, result.killed_errors, result.errors))
 
 
 def describe_difference(name, expected, actual):

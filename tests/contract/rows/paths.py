@@ -78,7 +78,7 @@ SCRATCH_ROWS = [
     define_scratch_row("times_in_tmpdir", "The rank compares modification times in `TMPDIR`",
                        "scratch_files.c times"),
     define_scratch_row("command_in_tmpdir", "The rank fails after `system` has changed `TMPDIR`",
-                       "scratch_files.c command"),
+                       "scratch_files.c command", starts_subprocess=True),
     define_scratch_row("listing_in_tmpdir", "The rank fails while it lists `TMPDIR`",
                        "local_use.c listing", is_combinable=False),
     define_scratch_row("lock_in_tmpdir", "A file in `TMPDIR` has a record lock",
@@ -385,7 +385,7 @@ REPETITION_CAUSE = "runs a subprocess again"
 SUBPROCESS_ROWS = [
     Row(
         "mkdir_command", "Each step runs `mkdir -p` through `system`",
-        features=["paths/commands.c"], faults=TWO_FAULTS),
+        features=["paths/commands.c"], faults=TWO_FAULTS, starts_subprocess=True),
     Row("command_with_signals", "A command stops, continues and kills its child",
         features=["paths/commands.c signals"], launch_modes=[LAUNCHER], is_combinable=False),
     Row("forked_child", "A child of `fork` reads a file in `TMPDIR`",
