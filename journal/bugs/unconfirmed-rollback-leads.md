@@ -8,3 +8,9 @@ The tester of stop and resume, a model, found the first by reading.
 `tests/resume/random_campaign.py` has run 44 seeds from 0a896ca5 on, none on NFS, at load averages of 150 to 220. Of those, 20 were exact, 14 unverified after an outside change, and 10 exceeded
 a timeout. None lost a foreign byte or gave a wrong file or line. The 8 timeouts that were inspected had jobs that still advanced. The script's snapshot intervals were then lengthened, and its final
 timeout made one per step; those 10 seeds have not been repeated.
+
+A model read these further leads, and ran nothing for them:
+
+- A snapshot's image does not stay in `ReplayService::offers_`. `NodeRuntime::send_reply` withdraws it with the acknowledgement of its `CheckpointRequest`.
+- The 2 KB that each restore leaks are the previous `UndoJournal`, which `configure_undo_journal` keeps because a suspended thread may refer to it.
+- The rollback's plan ignores `.fuse_hidden` names, but `is_unlinked_nfs_path` knows only `.nfs` ones. No script shows a resume that this makes unverified.
