@@ -23,3 +23,6 @@
 job for 10 minutes (computed), which is worse than staying. Such a node only warns. A throttled processor, a link above about 40 Mbit/s, and a job on two hosts are not covered.
 
 **Cost.** A node with a slow backlog sends one probe of 256 KiB at intervals that double up to 10 minutes, and 30 if they are slow. The record has another field.
+
+**A wrong guess.** The shortest round trip does not exclude every overload. On 499 real machines, an overloaded host with an etcd member warned that its link carried 0.0 Mbit/s.
+A verdict now also needs 0.5 Mbit/s of traffic, and ticks that are at most twice as long as planned (`Throttling.OverloadedHostIsNotBlamedForItsLink`). That was not rerun there.

@@ -65,6 +65,21 @@ TEST(Throttling, NodeThatWaitsForCoresStays) {
   EXPECT_THAT(cluster.get_warnings(), IsEmpty());
 }
 
+// Its probes are slow too, but either nothing leaves, or its ticks are late.
+TEST(Throttling, OverloadedHostIsNotBlamedForItsLink) {
+  for (const bool has_late_ticks : {false, true}) {
+    Cluster cluster(create_options(5));
+    cluster.start_job();
+    cluster.throttle_link(2, kTenMegabits / 4);
+    cluster.set_slow_backlog(2, has_late_ticks ? kTenMegabits / 10 : 1000);
+    for (int round = 0; round < 600; ++round) {
+      if (has_late_ticks) cluster.starve_node(2, 90ms);
+      cluster.run_for(100ms);
+    }
+    EXPECT_THAT(cluster.get_warnings(), IsEmpty()) << has_late_ticks;
+  }
+}
+
 TEST(Throttling, NodeWithLargeShardsOnlyWarns) {
   Cluster cluster(create_options(4));
   cluster.start_job();

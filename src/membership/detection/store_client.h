@@ -32,6 +32,7 @@ class StoreClient {
  private:
   bool is_ready() const { return !request_time_ && view_.now >= retry_time_; }
   bool is_hung() const;
+  Duration get_retry_delay() const;
 
   const NodeView& view_;
   bool needs_read_ = true;
@@ -44,6 +45,8 @@ class StoreClient {
   // The version that the last swap tried to install.
   uint64_t swap_version_ = 0;
   std::optional<std::string> error_;
+  // The consecutive requests that have failed.
+  unsigned failure_count_ = 0;
 };
 
 }  // namespace tidemark::membership

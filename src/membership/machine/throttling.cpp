@@ -19,6 +19,8 @@ constexpr int kMinSpeedRatio = 4;
 constexpr Duration kFastProbeTime = 150ms;
 // A peer that is faster than one tick cannot show that more than this is slow.
 constexpr double kMaxBytesPerSecond = 2.0 * kSpeedProbeSize * (1s / kTickInterval) / kMinSpeedRatio;
+// A link that carries less has stalled, or its host is overloaded.
+constexpr double kMinBytesPerSecond = 62'500;
 constexpr Duration kRequestLifetime = 5s;
 constexpr Duration kQuarantineTime = 5s;
 // The job is slower still while the node's shards and checkpoints pass its link.
@@ -57,6 +59,7 @@ void Throttling::measure_traffic(const LinkUse& use) {
   is_saturated_ = 2 * backlog_tick_count_ >= tick_count_ && bytes_per_second_ < kMaxBytesPerSecond;
   if (!is_saturated_ || kMinSpeedRatio * bytes_per_second_ < tested_bytes_per_second_)
     test_count_ = 0;
+  is_starved_ = length > 2 * tick_count_ * kTickInterval;
   window_start_time_ = view_.now;
   window_start_use_ = use;
   tick_count_ = backlog_tick_count_ = 0;
@@ -95,6 +98,7 @@ std::optional<Duration> Throttling::find_healthy_time() const {
   const size_t majority_count = test_.list_peers(view_.get_node()).size() / 2 + 1;
   if (!is_saturated_ || test_.get_min_time() <= kFastProbeTime || reports_.size() < majority_count)
     return std::nullopt;
+  if (is_starved_ || bytes_per_second_ < kMinBytesPerSecond) return std::nullopt;
   std::vector<Duration> times;
   times.reserve(reports_.size());
   for (const auto& [node, time] : reports_) times.push_back(time);

@@ -40,6 +40,8 @@ class Throttling {
   unsigned backlog_tick_count_ = 0;
   double bytes_per_second_ = 0;
   bool is_saturated_ = false;
+  // Whether the ticks were late, as on a host that lacks processor time.
+  bool is_starved_ = false;
 
   // These are set during a test of this node's own link.
   std::optional<Duration> test_start_time_;
