@@ -10,10 +10,14 @@ constexpr uint64_t kExpiryIntervalBarrierCount = 16;
 }  // namespace
 
 void UnverifiedResults::mark_rank(Rank rank, const std::string& reason) {
-  if (log_.get_replicas().get_record(rank).unverified_reason) return;
+  if (try_store_mark(rank, reason)) node_.host.report_unverified_result({rank, reason});
+}
+
+bool UnverifiedResults::try_store_mark(Rank rank, const std::string& reason) {
+  if (log_.get_replicas().get_record(rank).unverified_reason) return false;
   log_.append_entry(to_shard(rank), UnverifiedEntry{reason});
   log_.expedite_entries();
-  node_.host.report_unverified_result({rank, reason});
+  return true;
 }
 
 void UnverifiedResults::store_node_marks() {
@@ -87,6 +91,13 @@ void UnverifiedResults::build_arrival(BarrierArrive& total) {
   for (const auto& [rank, reason] : node_reasons_)
     merge_result(total.unverified_result, UnverifiedResult{rank, reason});
   if (!total.unverified_result) total.unverified_result = conflict_finder_.get_conflict();
+}
+
+// The node that has found the result has reported it.
+void UnverifiedResults::apply_release(const BarrierRelease& release, BarrierGate& /*gate*/) {
+  const std::optional<UnverifiedResult>& result = release.unverified_result;
+  if (result && node_.is_primary(to_shard(result->rank)))
+    try_store_mark(result->rank, result->reason);
 }
 
 }  // namespace tidemark

@@ -33,9 +33,14 @@ class UnverifiedResults final : public BarrierParticipant {
 
   void merge_arrival(BarrierArrive& total, const BarrierArrive& part) override;
   void build_arrival(BarrierArrive& total) override;
-  void apply_release(const BarrierRelease& /*release*/, BarrierGate& /*gate*/) override {}
+  void build_release(BarrierArrive& total, BarrierRelease& release) override {
+    release.unverified_result = total.unverified_result;
+  }
+  void apply_release(const BarrierRelease& release, BarrierGate& gate) override;
 
  private:
+  // Returns false if the rank has a mark already.
+  bool try_store_mark(Rank rank, const std::string& reason);
   void add_path_use(const PathUse& use);
   // It has an effect only once in many barriers, because it visits all uses.
   void remove_expired_uses();

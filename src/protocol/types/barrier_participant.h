@@ -55,8 +55,10 @@ struct BarrierRelease {
   BarrierResults results;
   bool starts_snapshot = false;
   bool stops_job = false;
+  // That of the arrivals. The rank's record keeps it, because the uses that show a conflict expire.
+  std::optional<UnverifiedResult> unverified_result;
   TIDEMARK_FIELDS(update_counts, lamport_time, combined_diffs, withheld_combined_pages,
-                  new_combined_pages, results, starts_snapshot, stops_job)
+                  new_combined_pages, results, starts_snapshot, stops_job, unverified_result)
 };
 
 // The lesser of two optional ranks, ignoring absent ones.

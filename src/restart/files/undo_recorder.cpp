@@ -173,8 +173,8 @@ void UndoRecorder::finish_creation(const Call& call, long result) {
     // Without its result, the creation stands for any file with that name.
     if (intent.identity.inode == 0) return;
   }
-  writer_.add_intent(intent, position_.barrier_count);
-  has_pending_creation_ = true;
+  // The name identifies the file only until a rename, and also fits another program's file.
+  write_intent(intent, Handle(get_parent(created_path_), O_PATH).get());
 }
 
 void UndoRecorder::cancel_records() {
@@ -203,7 +203,6 @@ void UndoRecorder::write_intent(const UndoIntent& intent, int descriptor) {
   writer_.add_intent(intent, position_.barrier_count);
   // After a crash of this host, no rollback changes a file on its own disk.
   const bool is_durable = !is_on_host_local_file_system(descriptor);
-  has_pending_creation_ = false;
   if (const long result = writer_.write_intents(is_durable); result != 0)
     check_result(result, read_descriptor_path(descriptor));
 }
@@ -280,9 +279,6 @@ void UndoRecorder::record_removal(const Call& call) {
   const std::string target = resolve_rename_target(call);
   const std::optional<struct stat> status = find_status(path);
   if (!status) return;
-  // The call may move or remove the new file, so that its name no longer identifies it.
-  if (std::exchange(has_pending_creation_, false))
-    check_result(writer_.write_intents(/*is_durable=*/true), path);
   // The next job has another scratch directory, so a file that moves there is removed.
   if (target.empty() || (is_exempt_path(target) && !S_ISDIR(status->st_mode)))
     return save_entry(path);

@@ -86,8 +86,6 @@ class UndoRecorder {
   std::set<EntryKey> entries_;
   // All their bytes count as the job's.
   std::set<InodeIdentity> unchecked_files_;
-  // The result of a creation is not durable yet.
-  bool has_pending_creation_ = false;
   // These belong to the present call.
   UndoPosition position_;
   std::optional<FixedMessage> failure_;
