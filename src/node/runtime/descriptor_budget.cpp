@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
-#include "transport/transport.h"
+#include <algorithm>
+
+#include "common/posix.h"
 
 namespace tidemark {
 namespace {
@@ -16,6 +18,8 @@ constexpr uint64_t kCountPerRank = 8;
 constexpr uint64_t kCountPerShard = 4;
 // Two control connections, and two bulk streams in each direction.
 constexpr uint64_t kCountPerPeer = 6;
+// Those of its shards and its neighbors. The further peers depend on the program.
+constexpr uint64_t kMaxCountedPeerCount = 4;
 
 }  // namespace
 
@@ -23,10 +27,9 @@ std::string describe_descriptor_shortage(const JobShape& job) {
   rlimit limit{};
   check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
   const ShardLoad load = job.get_load_after_failure();
-  const uint64_t count = kFixedCount + kCountPerRank * load.rank_count +
-                         kCountPerShard * load.shard_count +
-                         std::min<uint64_t>(kCountPerPeer * (job.node_count - 1),
-                                            TransportOptions{}.max_connection_count);
+  const uint64_t count =
+      kFixedCount + kCountPerRank * load.rank_count + kCountPerShard * load.shard_count +
+      kCountPerPeer * std::min<uint64_t>(job.node_count - 1, kMaxCountedPeerCount);
   if (count <= limit.rlim_cur) return "";
   return fmt::format(
       "the job may not survive the failure of one machine: a node then runs {} workers and needs "
