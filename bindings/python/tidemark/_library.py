@@ -59,11 +59,12 @@ _ARGUMENT_TYPES: dict[str, list[Any]] = {
 
 
 def _list_ancestor_executables() -> Iterator[Path]:
-    """Starts at the parent process, and ends at the first process of another user."""
+    """Starts at the parent process, and omits other users' processes and execute-only programs."""
     process_id = os.getppid()
     try:
         while True:
-            yield Path(os.readlink(f"/proc/{process_id}/exe"))
+            with contextlib.suppress(PermissionError):
+                yield Path(os.readlink(f"/proc/{process_id}/exe"))
             status = Path(f"/proc/{process_id}/stat").read_bytes()
             process_id = int(status.rpartition(b")")[2].split()[1])
     except OSError:
