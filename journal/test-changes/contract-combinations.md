@@ -21,3 +21,8 @@ The driver's verdicts had two gaps, which are closed:
 
 The 60 combinations of CI pass with that. The driver still does not compare the order of lines without `rank R`, files outside the working directory,
 modification times, or the results of an unverified job. Not checked: the seeds from 1000.
+
+## Restored checks
+
+- A command with `2>&1 |` or `2>/dev/null` must be exact again after the kill of its worker.
+- `paused_host_with_flock` pauses a host under `flock`. The driver ends that pause at the eviction, since the successor waits for the lock.

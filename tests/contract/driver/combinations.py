@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+import re
 
 from driver.job import WORKER_COUNT
 from driver.table import (EXACT, HOST_KILL, HOST_PAUSE, JOB_KILL, STEP_COUNT, WORKER_KILL, Fault,
@@ -106,7 +107,7 @@ def draw_environment(row, seed):
 
 def redirects_shell_messages(row):
     """A shell's message about its killed child then makes the result unverified."""
-    return "2>" in " ".join([row.script, *row.get_arguments()])
+    return re.search(r"2>(?!&1 \||/dev/null)", " ".join([row.script, *row.get_arguments()]))
 
 
 def must_be_exact(parts, faults):

@@ -296,7 +296,9 @@ class Job:
             release_point(fault.rank, "finish")
         if fault.kind == HOST_PAUSE:
             self.wait_until(
-                lambda: self.has_successor(fault, victim, earlier_passages) or self.has_ended())
+                lambda: self.has_successor(fault, victim, earlier_passages) or self.has_ended()
+                or (self.row.waits_for_paused_host
+                    and b"evicted node" in Path("/srv/disk/errors").read_bytes()))
             host.resume_processes()
         elif fault.kind == JOB_KILL:
             self.resume_job()

@@ -114,7 +114,8 @@ class Row:
     # Whether random combinations may use the row with other rows, faults and options.
     is_combinable: bool = True
     # Whether a successor must wait for the end of a pause, as for a lock that the paused host holds
-    # on the shared file system. Random combinations then kill that host instead.
+    # on the shared file system. The pause then ends at the eviction, and random combinations kill
+    # that host instead.
     waits_for_paused_host: bool = False
     # Whether a step starts a subprocess, which makes the result of a JOB_KILL unverified.
     starts_subprocess: bool = False

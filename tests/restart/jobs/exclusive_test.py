@@ -59,8 +59,8 @@ class ExclusivePagesTest(unittest.TestCase):
         self.finish_job(job)
         return job
 
-    def test_killed_worker_rebuilds_its_pages(self) -> None:
-        job = self.start_job()
+    def test_killed_worker_rebuilds_its_pages(self, replication: str = "auto") -> None:
+        job = self.start_job(replication=replication)
         os.kill(self.ranks[1]["process_id"], signal.SIGKILL)
         job.wait_for_output("the worker of rank 1 failed")
         self.finish_job(job)
@@ -71,8 +71,9 @@ class ExclusivePagesTest(unittest.TestCase):
         self.assertLessEqual(max(rank["exclusive_page_count"] for rank in self.ranks), 256 - 2)
         self.finish_job(job)
 
-    def test_crash_and_return_of_a_node_between_checkpoints(self) -> None:
-        job = self.start_job(options="--max-replay-time 1")
+    def test_crash_and_return_of_a_node_between_checkpoints(
+            self, replication: str = "auto") -> None:
+        job = self.start_job(options="--max-replay-time 1", replication=replication)
         job.wait_until(lambda: min((rank["checkpoint_count"] for rank in job.read_ranks()),
                                    default=0) > self.ranks[0]["checkpoint_count"] + 1,
                        "further checkpoints")
@@ -111,15 +112,17 @@ class ExclusivePagesTest(unittest.TestCase):
     def test_fork_between_writes(self) -> None:
         self.run_access("fork")
 
-    def test_replay_must_reproduce_the_pages_that_a_reader_has_seen(self) -> None:
-        job = self.start_job("random")
+    def test_replay_must_reproduce_the_pages_that_a_reader_has_seen(
+            self, replication: str = "auto") -> None:
+        job = self.start_job("random", replication=replication)
         job.perform_access()
         job.kill_rank(1)
         self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
         self.assertIn("has written other values", job.read_messages())
 
-    def test_snapshot_has_the_pages(self) -> None:
-        job = self.start_job(options="--max-replay-time 600 --snapshot-directory snapshots")
+    def test_snapshot_has_the_pages(self, replication: str = "auto") -> None:
+        job = self.start_job(options="--max-replay-time 600 --snapshot-directory snapshots",
+                             replication=replication)
         tidemark = get_program("tidemark")
         for command in (["snapshot", "--run-directory", "."],
                         ["export", "snapshots", "--region", "words", "--output", "words"]):
@@ -133,3 +136,15 @@ class ExclusivePagesTest(unittest.TestCase):
                 self.assertEqual(words[index], words[0] * (index % part_size + 1))
         job.wait_for_exclusive_pages()
         self.finish_job(job)
+
+    def test_killed_worker_under_replay(self) -> None:
+        self.test_killed_worker_rebuilds_its_pages("replay")
+
+    def test_crash_and_return_under_replay(self) -> None:
+        self.test_crash_and_return_of_a_node_between_checkpoints("replay")
+
+    def test_divergence_under_replay(self) -> None:
+        self.test_replay_must_reproduce_the_pages_that_a_reader_has_seen("replay")
+
+    def test_snapshot_under_replay(self) -> None:
+        self.test_snapshot_has_the_pages("replay")
