@@ -136,6 +136,10 @@ The failed run's output has no times, so it cannot exclude a stall at step 254. 
 moves and slow disks found none that is not examined again. The limit and the workload are unchanged, and a timeout's message now
 gives the age of the last output.
 
+A later run under `--replication auto`, with a time on each line and about two free cores, took 86 s and 187 core-seconds. After the last kill, the
+`tiles` job took a steady 85 ms per step and the `columns` job 200 ms. Those two waits cost about 55 and 60 core-seconds,
+so their 150 s run out below about 0.4 cores. That run had no stall either. The test is unchanged.
+
 ## The check of 0.2.0
 
 **Result, at 4ca5c1b, 70126bb, 5ffba4c and de018a1.** No wrong byte, lost acknowledged commit or partial

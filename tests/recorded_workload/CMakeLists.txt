@@ -6,3 +6,7 @@ target_link_options(recorded_workload PRIVATE -no-pie)
 
 add_executable(limits_workload limits.c)
 target_link_libraries(limits_workload PRIVATE tidemark)
+
+if(TIDEMARK_HAS_RESTART)
+  tidemark_add_python_tests(recorded_workload recorded)
+endif()

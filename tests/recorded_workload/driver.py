@@ -425,7 +425,8 @@ findings, deadline = [], time.monotonic() + job["duration"]
 is_progressing = wait_until(
     lambda: len(glob.glob(directory + "/history/*.log")) == job["workers"], 60, 0.002
 ) and ("early" in tags or wait_for_steps(2))
-while is_progressing and launcher.poll() is None and time.monotonic() < deadline:
+while (is_progressing and launcher.poll() is None and time.monotonic() < deadline
+       and len(job["faults"]) < job["max_fault_count"]):
     time.sleep(generator.uniform(0, 0.15 if "early" in tags and not job["faults"] else 1))
     if "unavailable" in tags:
         job["faults"].append(dict(kind="kill_node", start=get_time(), end=1 << 62))

@@ -15,6 +15,7 @@ def choose_settings(profile, seed, generator, overrides):
             [nodes, nodes + 1] if "wide" in tags else [nodes, nodes + 1, 2 * nodes, 2 * nodes]
         ),
         duration=20,
+        max_fault_count=1 << 30,
         memory_mib=0,
         spares=choose([0, 0, 1]),
         replicas=3 if "three" in tags else 2,

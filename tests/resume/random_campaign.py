@@ -25,10 +25,8 @@ from sandbox import (PYTHON_EXECUTABLE, SHARED_DIRECTORY, SNAPSHOT_DIRECTORY, ST
                      TESTS_DIRECTORY, WORKER_COUNT, Attempt, ResumeTestCase, read_tree,
                      run_in_sandbox)
 
-FAULT_COUNT = 4
 # The largest number of steps from one hold to the next.
 MAX_STEP_DISTANCE = 6
-STEP_COUNT = 3 + FAULT_COUNT * (MAX_STEP_DISTANCE + 1)
 TEE_WRAPPER = ["bash", "-c", '"$@" | tee "output-$TIDEMARK_RANK"', "wrapper"]
 OTHER_JOB_SOURCE = """import sys, tidemark, time
 with tidemark.Worker() as worker:
@@ -40,7 +38,15 @@ with tidemark.Worker() as worker:
 """
 
 
-class RandomTest(ResumeTestCase):
+def join_early_line(lines, expected_lines):
+    """A launcher shows an incomplete line while no other rank has printed, and its rest later."""
+    index = next((index for index, line in enumerate(lines) if not line.startswith("rank ")), 0)
+    if index == 0 or lines[0] + lines[index] not in expected_lines:
+        return lines
+    return [*lines[1:index], lines[0] + lines[index], *lines[index + 1:]]
+
+
+class RandomTestCase(ResumeTestCase):
     # It is in each host's memory, because frequent checkpoints would saturate a disk.
     options = ["--checkpoint-directory", "/srv/local"]
 
@@ -55,7 +61,7 @@ class RandomTest(ResumeTestCase):
         self.layout = self.generator.choice(["shared", "two_file_systems", "single_host"])
         wrapper = self.generator.choice([[], [], TEE_WRAPPER])
         self.command = [*wrapper, PYTHON_EXECUTABLE, "../random_solver.py", str(seed),
-                        str(STEP_COUNT)]
+                        str(self.step_count)]
         self.log_event("seed", seed, self.layout, f"{self.has_launcher=} {wrapper=}")
         shutil.copy(TESTS_DIRECTORY / "resume/programs/random_solver.py", SHARED_DIRECTORY)
         (SHARED_DIRECTORY / "input").write_bytes(self.generator.randbytes(20_000))
@@ -175,13 +181,13 @@ class RandomTest(ResumeTestCase):
 
     def expect_exact_lines(self, expected_output):
         expected_lines = expected_output.splitlines()
-        self.assertEqual(len(expected_lines), STEP_COUNT * WORKER_COUNT)
+        self.assertEqual(len(expected_lines), self.step_count * WORKER_COUNT)
         # By rank: the possible steps of its next line.
         next_steps = {rank: range(1, 2) for rank in range(WORKER_COUNT)}
         for attempt in self.attempts:
-            output = attempt.read_output()
+            lines = attempt.read_output().splitlines()
             has_crashed = attempt in self.crashed_attempts
-            for line in output.splitlines():
+            for line in join_early_line(lines, expected_lines) if self.has_launcher else lines:
                 if has_crashed and line not in expected_lines:
                     continue
                 self.assertIn(line, expected_lines, f"a wrong line in {attempt.output_path}")
@@ -190,7 +196,8 @@ class RandomTest(ResumeTestCase):
                 next_steps[rank] = range(step + 1, step + 2)
             if has_crashed:
                 next_steps = {rank: range(1, steps.stop) for rank, steps in next_steps.items()}
-        self.assertEqual(set(next_steps.values()), {range(STEP_COUNT + 1, STEP_COUNT + 2)})
+        self.assertEqual(set(next_steps.values()),
+                         {range(self.step_count + 1, self.step_count + 2)})
 
     def finish_job(self, attempt, undo_conflict=None):
         self.set_holds()
@@ -214,16 +221,17 @@ class RandomTest(ResumeTestCase):
                                 read_tree(SHARED_DIRECTORY / "reference"))
         self.expect_exact_lines(reference.read_output())
 
-    def check_seed(self):
+    def check_seed(self, seed, fault_count):
+        self.step_count = 3 + fault_count * (MAX_STEP_DISTANCE + 1)
         self.attempts, self.crashed_attempts = [], []
-        self.select_settings(int(os.environ.get("TIDEMARK_FAULT_SEED", 0)))
+        self.select_settings(seed)
         programs = self.outside_programs
         held_step = 2
         self.set_holds(held_step)
         attempt = self.start_attempt()
         self.wait_for_step(attempt, held_step)
         self.request_until_written(attempt)
-        for fault_index in range(FAULT_COUNT + 1):
+        for fault_index in range(fault_count + 1):
             fault_step = held_step + self.generator.randint(1, MAX_STEP_DISTANCE - 2)
             held_step = fault_step + self.generator.randint(0, 2)
             self.set_holds(held_step)
@@ -244,12 +252,14 @@ class RandomTest(ResumeTestCase):
                 elif action and (accepted := self.resume_with_conflict(action, fault_step)):
                     return self.finish_job(*accepted)
                 attempt = self.start_attempt()
-            if fault_index == FAULT_COUNT:
+            if fault_index == fault_count:
                 return self.finish_job(attempt)
             self.wait_for_step(attempt, fault_step)
             self.expect_foreign_bytes()
             self.inject_fault(attempt)
 
+
+class RandomTest(RandomTestCase):
     @run_in_sandbox
     def test_seed(self):
-        self.check_seed()
+        self.check_seed(int(os.environ.get("TIDEMARK_FAULT_SEED", 0)), fault_count=4)
