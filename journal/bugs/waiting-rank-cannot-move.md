@@ -15,3 +15,6 @@ Findings: `held_rank_blocks_barrier_of_moving_rank` and `waiting_rank_blocks_wit
 cancels a contended one that has no timeout. The worker takes its checkpoint, and asks again. That costs it its position in the queue, once for each move.
 `drained_lock_waiter_continues` also restores that checkpoint after a crash. The simulator has the cancellation, but its workers take no checkpoint there.
 A waiter that has written or acquired since its last commit still moves only after its release.
+
+**A lead, not examined.** The tester of drains, a model, drained one of five nodes with ten ranks that use only locks: each takes one of three outer locks, and then holds a common
+lock for 0.7 s. Of about 20 drains, 2 were neither done nor refused after 25 to 35 s. The probable cause is the delays of 20, 80 and 180 s in `postpone_holds`.

@@ -7,4 +7,5 @@ earliest time at which a rank can start, and checks that at each delivery. For e
 `ServiceTest.JobFormsInAStoreWithTheRecordOfAnEarlierRelease` cuts the record at the same field as before, which is no longer the last.
 `doctor_misses_unprotected_ranks` also requires status 1.
 
-Not yet checked by anyone but their author.
+**Review.** A model that did not write the change accepted it, with one gap: `verify_fencing` compared only with the newest record, so it skipped an epoch whose
+successor was installed before its last delivery. Each delivery now also checks the record of the delivered epoch, and counts members that have entered a later one.

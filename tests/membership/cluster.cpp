@@ -10,6 +10,8 @@ namespace tidemark::membership {
 namespace {
 
 constexpr Duration kCopyTime = 200ms;
+// TCP's slow start sends kSpeedProbeSize bytes in five flights, which takes nine one-way delays.
+constexpr int kSlowStartDelayCount = 9;
 
 void verify_successor(const Configuration& previous, const Configuration& next,
                       bool is_withdrawal) {
@@ -120,9 +122,12 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     ++get_history().message_count;
     const uint32_t index = to_index(destination);
     Duration contact_delay = cluster_.use_link(index_, index);
+    const auto* probe = std::get_if<SpeedProbe>(&message.body);
+    const bool is_large = probe != nullptr && !probe->padding.empty();
     for (const uint32_t end : {index_, index}) {
+      contact_delay += cluster_.latencies_[end] * (is_large ? kSlowStartDelayCount : 1);
       const double limit = cluster_.link_limits_[end];
-      if (limit != 0 && std::holds_alternative<SpeedProbe>(message.body))
+      if (limit != 0 && is_large)
         contact_delay += std::chrono::round<Duration>(kSpeedProbeSize / limit * 1s);
     }
     if (cluster_.small_packet_links_.contains({index_, index}) &&
@@ -168,13 +173,15 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
   void deliver_configuration(std::shared_ptr<const Configuration> configuration) override {
     EXPECT_TRUE(configuration->has_member(self_));
     EXPECT_EQ(store_members_.size(), configuration->members.size());
-    EXPECT_TRUE(std::any_of(cluster_.records_.rbegin(), cluster_.records_.rend(),
-                            [&](const InstalledRecord& installed) {
-                              return installed.record->configuration == *configuration;
-                            }));
+    const auto installed = std::find_if(cluster_.records_.rbegin(), cluster_.records_.rend(),
+                                        [&](const InstalledRecord& entry) {
+                                          return entry.record->configuration == *configuration;
+                                        });
+    ASSERT_TRUE(installed != cluster_.records_.rend());
     EXPECT_TRUE(!configuration_ || configuration_->epoch < configuration->epoch);
     get_history().configuration = configuration_ = configuration;
-    cluster_.verify_fencing();
+    cluster_.verify_fencing(*installed->record);
+    cluster_.verify_fencing(*cluster_.records_.back().record);
     if (cluster_.options_.is_restartable && configuration->get_primary(ShardId{0}) == self_.node) {
       schedule_action(10ms, [](Node& node) { node.machine_.report_worker_mode(true); });
     }
@@ -400,7 +407,7 @@ StoreResult Cluster::execute_store_call(const std::shared_ptr<const JobRecord>& 
     EXPECT_LE(encode_value(*proposal).size(), compute_max_record_size(proposal->shape));
     records_.push_back({now_, proposal});
     result.record = proposal;
-    verify_fencing();
+    verify_fencing(*proposal);
   }
   return is_failing ? StoreResult{.error = "connection reset"} : result;
 }
@@ -523,18 +530,24 @@ bool Cluster::refuses_copies(const Configuration& configuration, NodeId node) co
          can_refuse_copies(options_.layout, configuration, node);
 }
 
-void Cluster::verify_fencing() const {
+void Cluster::verify_fencing(const JobRecord& record) const {
   if (!options_.is_restartable) return;
-  const JobRecord& record = *records_.back().record;
-  // A rank that has withdrawn starts again only after a recovery, which needs every member.
-  const bool has_recovered =
-      std::ranges::all_of(record.configuration.members, [&](const Member& member) {
-        const auto& adopted = histories_[to_index(member.node)].configuration;
-        return adopted && adopted->epoch == record.configuration.epoch;
-      });
-  for (const uint32_t index : get_absent_nodes()) {
-    if (record.has_withdrawn(NodeId{index}) && !has_recovered) continue;
-    EXPECT_FALSE(has_lease(index)) << "node " << index << ": " << get_configuration().reason;
+  const Configuration& configuration = record.configuration;
+  // A rank that has withdrawn starts again only after a recovery, which needs every member. A
+  // member may have taken part in it and entered a later epoch since.
+  const bool has_recovered = std::ranges::all_of(configuration.members, [&](const Member& member) {
+    const auto& adopted = histories_[to_index(member.node)].configuration;
+    return adopted && adopted->epoch >= configuration.epoch;
+  });
+  for (uint32_t index = 0; index < nodes_.size(); ++index) {
+    const NodeId node{index};
+    if (std::ranges::count(configuration.members, node, &Member::node) != 0) continue;
+    // A node that has joined a later epoch has a new lease.
+    const auto& adopted = histories_[index].configuration;
+    if (&record != records_.back().record.get() && adopted && adopted->epoch > configuration.epoch)
+      continue;
+    if (record.has_withdrawn(node) && !has_recovered) continue;
+    EXPECT_FALSE(has_lease(index)) << "node " << index << ": " << configuration.reason;
   }
 }
 

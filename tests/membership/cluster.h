@@ -94,6 +94,8 @@ class Cluster {
   void throttle_link(uint32_t index, double bytes_per_second) {
     link_limits_[index] = bytes_per_second;
   }
+  // Each way, datagrams and bulk messages of the node take this much longer.
+  void set_latency(uint32_t index, Duration latency) { latencies_[index] = latency; }
   // The protocol has a backlog that leaves at this rate, whatever the link passes.
   void set_slow_backlog(uint32_t index, double bytes_per_second) {
     backlog_rates_[index] = bytes_per_second;
@@ -141,7 +143,8 @@ class Cluster {
                          NetworkFault network_fault = NetworkFault::none);
   StoreResult execute_store_call(const std::shared_ptr<const JobRecord>& proposal);
   bool refuses_copies(const Configuration& configuration, NodeId node) const;
-  void verify_fencing() const;
+  // Checks the leases of the nodes that `record` lacks.
+  void verify_fencing(const JobRecord& record) const;
 
   ClusterOptions options_;
   std::mt19937_64 random_;
@@ -159,6 +162,7 @@ class Cluster {
   std::map<uint32_t, size_t> max_datagram_sizes_;
   std::map<uint32_t, double> link_limits_;
   std::map<uint32_t, double> backlog_rates_;
+  std::map<uint32_t, Duration> latencies_;
   std::multimap<uint32_t, uint32_t> required_links_;
   std::map<Link, Contact> contacts_;
   std::map<Link, Duration> congestion_times_;

@@ -80,6 +80,17 @@ TEST(Throttling, OverloadedHostIsNotBlamedForItsLink) {
   }
 }
 
+TEST(Throttling, NodeWithHighLatencyStays) {
+  for (const Duration round_trip_time : {50ms, 80ms, 160ms}) {
+    Cluster cluster(create_options(5));
+    cluster.start_job();
+    cluster.set_latency(4, round_trip_time / 2);
+    cluster.set_slow_backlog(4, kTenMegabits / 2);
+    cluster.run_for(120s);
+    EXPECT_THAT(cluster.get_warnings(), IsEmpty()) << to_milliseconds(round_trip_time);
+  }
+}
+
 TEST(Throttling, NodeWithLargeShardsOnlyWarns) {
   Cluster cluster(create_options(4));
   cluster.start_job();

@@ -23,10 +23,14 @@ class SpeedTest {
   bool is_running() const { return view_.now < end_time_ && min_time_ > sufficient_time_; }
   // Round trips are counted in ticks, so the true time may be one tick longer.
   Duration get_min_time() const { return min_time_; }
+  // Whether an empty probe has returned within about one tick, in a member's test of its own link.
+  // Otherwise the latency and TCP's slow start can explain get_min_time() at any bandwidth.
+  bool has_low_latency() const { return has_low_latency_; }
   // Up to three members that share no host with this node, `excluded_node` or each other.
   std::vector<NodeId> list_peers(NodeId excluded_node) const;
 
  private:
+  void measure_latency();
   void send_probe(const Member& destination, const SpeedProbe& probe) const;
 
   const NodeView& view_;
@@ -37,6 +41,11 @@ class SpeedTest {
   Duration send_time_ = kDistantPast;
   uint64_t probe_count_ = 0;
   bool is_awaiting_reply_ = false;
+
+  Duration empty_probe_time_ = kDistantPast;
+  uint64_t empty_probe_count_ = 0;
+  bool has_empty_reply_ = false;
+  bool has_low_latency_ = false;
 };
 
 }  // namespace tidemark::membership

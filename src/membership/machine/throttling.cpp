@@ -98,7 +98,8 @@ std::optional<Duration> Throttling::find_healthy_time() const {
   const size_t majority_count = test_.list_peers(view_.get_node()).size() / 2 + 1;
   if (!is_saturated_ || test_.get_min_time() <= kFastProbeTime || reports_.size() < majority_count)
     return std::nullopt;
-  if (is_starved_ || bytes_per_second_ < kMinBytesPerSecond) return std::nullopt;
+  if (is_starved_ || bytes_per_second_ < kMinBytesPerSecond || !test_.has_low_latency())
+    return std::nullopt;
   std::vector<Duration> times;
   times.reserve(reports_.size());
   for (const auto& [node, time] : reports_) times.push_back(time);
