@@ -6,3 +6,5 @@
 | The rows `uncommitted_pipeline`, `uncommitted_printing_command`, `tee_with_printing_command`, and `system_call_is_not_repeated` | Exact instead of unverified | Stricter. `running_command` still requires the mark |
 | The row `sigterm_after_subprocess` | Exact instead of unverified | `sigterm_during_subprocess` has the old assertion, with the signal before `pclose` |
 | The row `frequent_usage_queries` | Exact instead of refused | Stricter. The refusal, which remains without that checkpoint, has no test now |
+
+A model that did not write these changes has read them, and found them as strict, except that the refusal in `frequent_usage_queries` now has no test.

@@ -273,9 +273,9 @@ void clear_replay_events() {
 void start_event_detection() {
   resume_ordered_regions();
   is_checkpoint_in_progress = false;
-  // The vDSO's own functions execute RDTSC.
-  if (is_vdso_redirected()) start_timestamp_trap();
   if (log_state.is_detached) return;
+  // The vDSO's own functions execute RDTSC.
+  if (log_state.options.is_strict && is_vdso_redirected()) set_timestamp_trap(true);
   start_thread_checks();
 }
 

@@ -202,9 +202,8 @@ long change_signal_mask(const Call& call, unsigned long& signal_mask) {
   // A trapped RDTSC would be fatal.
   if (is_timestamp_trapped() && is_application_code() &&
       (signal_mask & to_signal_bit(SIGSEGV)) != 0) {
-    // The region sets the trap again. Outside strict mode, the next checkpoint does.
-    if (is_starting_pool_threads() || !log_state.options.is_strict)
-      return set_timestamp_trap(false), 0;
+    // The region sets the trap again.
+    if (is_starting_pool_threads()) return set_timestamp_trap(false), 0;
     disable_page_rebuild(
         FixedMessage("the program blocked SIGSEGV, or started a thread or process"));
   }

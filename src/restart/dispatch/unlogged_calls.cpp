@@ -6,7 +6,6 @@
 #include "restart/files/unlogged_inputs.h"
 #include "restart/log/allow_list.h"
 #include "restart/log/executable_link.h"
-#include "restart/log/strict_mode.h"
 #include "restart/log/unrestorable_state.h"
 #include "restart/process/process_attributes.h"
 #include "restart/process/shared_mappings.h"
@@ -52,8 +51,6 @@ long run_unrestorable_call(int number, const SystemCallArguments& arguments) {
   const FixedMessage reason = describe_unrestorable_call(number, arguments);
   return unrestorable_state.run_call(reason, [&] {
     disable_replay(reason);
-    // A new program would inherit the trap, also if the log had stopped before.
-    set_timestamp_trap(false);
     if (number == SYS_execve) {
       if (const auto result = execute_on_executable_link(number, arguments, 0)) return *result;
     }

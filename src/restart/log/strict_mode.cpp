@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "restart/log/hints.h"
 #include "restart/log/log_state.h"
 #include "restart/system/raw_system_call.h"
 
@@ -22,27 +21,13 @@ constexpr std::string_view kSystemFileNames[] = {
 constinit thread_local bool has_timestamp_trap [[gnu::tls_model("initial-exec")]] = false;
 constinit AddressRange exempt_code;
 
-// Each reading costs a signal, so the trap ends for good after this many between two checkpoints.
-constexpr unsigned kMaxLoggedTimestampCount = 1U << 16;
-constinit unsigned logged_timestamp_count = 0;
-
-uint64_t log_timestamp(uint64_t count) {
-  if (++logged_timestamp_count == kMaxLoggedTimestampCount) set_timestamp_trap(false);
-  if (const CallRecord* record = take_hint(kTimestampNumber, 0, "RDTSC")) return record->result;
-  append_hint(kTimestampNumber, 0, static_cast<long>(count), {});
-  return count;
-}
-
-void emulate_instruction(greg_t* registers, bool is_rdtscp, bool is_logged) {
-  unsigned processor = 0;
+void emulate_rdtsc(greg_t* registers) {
   set_timestamp_trap(false);
-  uint64_t count = is_rdtscp ? __builtin_ia32_rdtscp(&processor) : __builtin_ia32_rdtsc();
+  const uint64_t count = __builtin_ia32_rdtsc();
   set_timestamp_trap(true);
-  if (is_logged) count = log_timestamp(count);
   registers[REG_RAX] = static_cast<uint32_t>(count);
   registers[REG_RDX] = static_cast<uint32_t>(count >> 32);
-  if (is_rdtscp) registers[REG_RCX] = processor;
-  registers[REG_RIP] += is_rdtscp ? 3 : 2;
+  registers[REG_RIP] += 2;
 }
 
 }  // namespace
@@ -63,16 +48,6 @@ void set_timestamp_trap(bool is_enabled) {
   call_kernel(SYS_prctl, PR_SET_TSC, is_enabled ? PR_TSC_SIGSEGV : PR_TSC_ENABLE);
 }
 
-void start_timestamp_trap() {
-  if (logged_timestamp_count >= kMaxLoggedTimestampCount) return;
-  logged_timestamp_count = 0;
-  // An OpenMP runtime spins on the counter, and audits cover its regions.
-  if (log_state.options.is_strict ? !log_state.is_detached
-                                  : log_state.options.logs_timestamps && exempt_code.size() == 0) {
-    set_timestamp_trap(true);
-  }
-}
-
 void exempt_timestamp_code(AddressRange code) { exempt_code = code; }
 
 bool handle_timestamp_fault(const siginfo_t& info, void* context) {
@@ -82,12 +57,7 @@ bool handle_timestamp_fault(const siginfo_t& info, void* context) {
   const bool is_rdtsc = code[0] == 0x0f && code[1] == 0x31;
   const bool is_rdtscp = code[0] == 0x0f && code[1] == 0x01 && code[2] == 0xf9;
   if (!is_rdtsc && !is_rdtscp) return false;
-  if (!log_state.options.is_strict || (is_rdtsc && exempt_code.contains(registers[REG_RIP]))) {
-    emulate_instruction(registers, is_rdtscp,
-                        !log_state.options.is_strict && is_recorded_thread &&
-                            is_application_code() && is_log_active());
-    return true;
-  }
+  if (is_rdtsc && exempt_code.contains(registers[REG_RIP])) return emulate_rdtsc(registers), true;
   // This also ends the trap, so the instruction succeeds when the handler returns.
   require_commit_checkpoint(FixedMessage("the program read the time-stamp counter"));
   return true;

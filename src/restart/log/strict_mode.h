@@ -1,6 +1,5 @@
 // Detects two sources of nondeterminism that make no system call: memory that other processes can
-// change, and the time-stamp counter. Its reading is an event in strict mode, and is logged with
-// CallLogOptions::logs_timestamps.
+// change, and in strict mode the time-stamp counter.
 #pragma once
 
 #include <string_view>
@@ -13,8 +12,6 @@ namespace tidemark {
 bool is_timestamp_trapped();
 // For the calling thread. Its children inherit the trap.
 void set_timestamp_trap(bool is_enabled);
-// Sets the trap on the initial thread if the options need it, after a checkpoint or its restore.
-void start_timestamp_trap();
 // RDTSC is no event in `code`, which uses the counter only to limit its spinning.
 void exempt_timestamp_code(AddressRange code);
 

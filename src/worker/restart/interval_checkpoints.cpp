@@ -7,6 +7,8 @@ namespace {
 
 // The image has a private copy of the changes of these pages.
 constexpr size_t kMaxDirtyPageCount = (size_t{256} << 20) / kPageSize;
+// That copy is not charged to the memory limit, so it must be small beside it.
+constexpr uint64_t kMemoryLimitDivisor = 8;
 
 }  // namespace
 
@@ -25,11 +27,16 @@ bool RestartController::take_interval_checkpoint(AwaitedGrant awaited_grant) {
 
 bool Checkpointer::can_save_open_interval() const {
   size_t dirty_page_count = 0;
-  for (const BlockId block : tracker_.get_opened_blocks())
+  for (const BlockId block : tracker_.get_opened_blocks()) {
+    // A compact twin would stay expanded until the commit, which may exceed the memory limit.
+    if (context_.table[block].compact != 0) return false;
     dirty_page_count += count_pages(context_.table[block].get_dirty_pages());
+  }
+  const uint64_t limit_bytes = context_.channel.get_settings().memory_limit_bytes;
   // Exclusive pages have no twins.
   return is_protected() && !exclusive_.has_pages() && !cutter_.is_cut_due() &&
-         dirty_page_count <= kMaxDirtyPageCount;
+         dirty_page_count <= kMaxDirtyPageCount &&
+         dirty_page_count * kPageSize <= limit_bytes / kMemoryLimitDivisor;
 }
 
 bool Checkpointer::select_interval_checkpoint() {

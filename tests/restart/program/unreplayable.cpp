@@ -1,11 +1,11 @@
 #include <sys/socket.h>
 #include <unistd.h>
+#include <x86intrin.h>
 
 #include <array>
 #include <cstdio>
 #include <cstdlib>
 
-#include "../unlogged_timestamp.h"
 #include "scenarios.h"
 
 namespace tidemark::test {
@@ -23,7 +23,7 @@ void pass_barriers(int count) {
 void write_timestamp_counter() {
   auto* values = map_elements<uint64_t>("timestamps", tdm_get_worker_count());
   if (tdm_get_barrier_count() == 0) tdm_wait_barrier();
-  if (tdm_get_barrier_count() == 1) values[tdm_get_rank()] = read_unlogged_timestamp();
+  if (tdm_get_barrier_count() == 1) values[tdm_get_rank()] = __rdtsc();
   pass_barriers(4 - static_cast<int>(tdm_get_barrier_count()));
 }
 

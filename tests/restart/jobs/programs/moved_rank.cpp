@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <thread>
 
-#include "../../unlogged_timestamp.h"
 #include "step_loop.h"
 
 int main(int /*argument_count*/, char** arguments) try {
@@ -18,7 +17,7 @@ int main(int /*argument_count*/, char** arguments) try {
       std::thread([] { std::filesystem::current_path("/proc/thread-self"); }).join();
     }
 #ifdef __x86_64__
-    if (obstacle == "timestamp") values[0] = tidemark::test::read_unlogged_timestamp();
+    if (obstacle == "timestamp") values[0] = __builtin_ia32_rdtsc();
 #endif
     fmt::print("value {}\n", values[0]);
     std::fflush(stdout);
