@@ -13,6 +13,8 @@ those that it has stopped when the lease returns, and kills them when it discard
 **A bug of that fix** (`short_pause_ends_job_under_gdb`, by a tester of the operator's tools, a model). `gdb -batch` ended at the `SIGSTOP` of a
 short pause, and the job with it. A traced process now gets no signal from the node, and keeps only its own lease timer.
 
+**A regression.** Once subprocesses were traced on a rank's first host too, that exception covered all of them, and both findings failed again in CI. The library's own tracer no longer counts as a debugger.
+
 **Cost.** About two scans of `/proc` per expiry, and a `SIGCONT` for the workers afterwards. A job with leases pays nothing.
 
 **Still open.** A node that is paused or

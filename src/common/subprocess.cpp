@@ -167,10 +167,19 @@ struct ProcessStatus {
   pid_t group_id = 0;
 };
 
-bool is_traced(pid_t process_id) {
+bool is_own_tracer(pid_t process_id) {
+  std::string name;
+  std::getline(std::ifstream("/proc/" + std::to_string(process_id) + "/comm"), name);
+  return name == kTracerProcessName;
+}
+
+bool has_debugger(pid_t process_id) {
+  constexpr std::string_view kKey = "TracerPid:";
   std::ifstream status("/proc/" + std::to_string(process_id) + "/status");
   for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("TracerPid:")) return line != "TracerPid:\t0";
+    if (!line.starts_with(kKey)) continue;
+    const pid_t tracer_id = std::stoi(line.substr(kKey.size()));
+    return tracer_id != 0 && !is_own_tracer(tracer_id);
   }
   return false;
 }
@@ -259,9 +268,7 @@ bool has_running_process(pid_t group_id) {
 
 bool has_descendants(pid_t process_id) {
   return std::ranges::any_of(list_process_trees({process_id}), [&](const ProcessStatus& process) {
-    std::string name;
-    std::getline(std::ifstream("/proc/" + std::to_string(process.process_id) + "/comm"), name);
-    return process.process_id != process_id && name != kTracerProcessName;
+    return process.process_id != process_id && !is_own_tracer(process.process_id);
   });
 }
 
@@ -280,7 +287,7 @@ void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
 std::vector<pid_t> stop_process_trees(std::vector<pid_t> process_ids) {
   std::vector<pid_t> stopped_ids;
   for (const ProcessStatus& process : list_process_trees(std::move(process_ids))) {
-    if (process.state != 'T' && process.state != 'Z' && !is_traced(process.process_id) &&
+    if (process.state != 'T' && process.state != 'Z' && !has_debugger(process.process_id) &&
         ::kill(process.process_id, SIGSTOP) == 0) {
       stopped_ids.push_back(process.process_id);
     }

@@ -14,8 +14,10 @@ ProcessFence::~ProcessFence() {
 void ProcessFence::stop_processes(std::vector<pid_t> root_ids) {
   if (are_all_stopped_) return;
   const std::vector<pid_t> process_ids = stop_process_trees(std::move(root_ids));
+  // A process under the library's tracer never counts as stopped, so it is returned again.
+  const size_t previous_count = stopped_ids_.size();
   stopped_ids_.insert(process_ids.begin(), process_ids.end());
-  are_all_stopped_ = process_ids.empty() && !stopped_ids_.empty();
+  are_all_stopped_ = stopped_ids_.size() == previous_count && previous_count != 0;
 }
 
 void ProcessFence::resume_processes() {
