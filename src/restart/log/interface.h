@@ -52,8 +52,6 @@ struct CallLogOptions {
   uint64_t shared_base_address = 0;
   // Also traps RDTSC, and the calls of other libraries than the C library and the dynamic loader.
   bool is_strict = false;
-  // Otherwise the initial thread's RDTSC can be trapped and logged.
-  bool logs_timestamps = false;
   // The job has workers whose descriptors this process cannot see.
   bool has_other_hosts = true;
   // See --max-replay-time.

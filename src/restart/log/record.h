@@ -60,8 +60,6 @@ constexpr uint16_t kHandledSignalNumber = 0xffe1;
 constexpr uint16_t kBacktraceNumber = 0xffe2;
 // A clock has reached its next value; see coarse_clocks.h.
 constexpr uint16_t kCoarseClockNumber = 0xffd0;
-// The result is a reading of the time-stamp counter; see strict_mode.h.
-constexpr uint16_t kTimestampNumber = 0xffd8;
 // The modification times that the preceding output has left in TMPDIR.
 constexpr uint16_t kScratchTimesNumber = 0xfffa;
 // The log has stopped before a subprocess; see stop_log_for_subprocess().
