@@ -26,8 +26,17 @@ The comparison makes the kind of call irrelevant: a failed call, a `chmod`, a lo
 **Cost.** In a job with several addresses, `system("mkdir -p out")` took 30.6, 55.2 and 50.8 ms instead of 2.9, 8.3 and 8.7, in alternate runs on four overloaded cores. A program that uses no subprocess
 after its setup pays nothing in a step. A wrapper's or Python's start is traced too, which was not timed.
 
+The tester of sizes and host files (a model) then found these costs, each in one run on a loaded machine:
+
+| Case | Before | With the trace |
+|---|---|---|
+| A subprocess `dd bs=512 count=200000` | 0.44 s | 8.6 s |
+| A wrapper's `while read` loop over 40,000 lines | About 1 s | 7 to 8 s |
+| A host's loss after a wrapper has run `git status` in a common directory | Status 0 | Status 1 |
+| A host's loss after a subprocess that was built with AddressSanitizer | Status 0 | Status 1 |
+
 **Under `--restart phases`** (`local_output_under_phases_is_lost`) there is neither a call filter nor a checkpoint. The wrappers of `open` and `rename` stay active, and before each commit the rank sends
 its changed table of outputs to the node, which replicates it with the usage of the streams. A successor that exits with an entry of another host is unverified. The table has at most 64 paths,
-because each change replicates all of it. That mode traces no subprocess, and a snapshot does not have the table.
+because each change replicates all of it. That mode traces no subprocess, and a snapshot does not have the table. A symbolic link that is an output is still lost silently in it.
 
 **Tests.** The script, and the rows from `local_output_of_command` to `removed_outputs_of_commands` in `tests/contract/rows/paths.py`.

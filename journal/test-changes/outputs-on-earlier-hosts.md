@@ -19,3 +19,6 @@ every call, and the other adds the names. A later, false cause in the job that k
 
 With [copies](../decisions/copies-of-local-outputs.md), `kept_common_outputs` and most of `OUTPUT_ROWS` require status 0 and the file's exact bytes and mode on a remaining host, instead of status 1 and its name.
 `updated_local_output`, `large_local_output`, `conflicting_local_output` and `local_output_in_renamed_directory` still require the message. The wrappers of those rows write only for rank 1, and a command uses `tr` instead of `gzip`, so that the bytes are known.
+
+**Review.** A model that did not write these changes has read them, and found them as strict, with two remarks. `check_common_outputs` merges all hosts into one dict, so a correct copy can hide a wrong duplicate.
+The input in `host_setup` has changed from `seq 9` to `seq 3`.

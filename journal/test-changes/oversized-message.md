@@ -6,3 +6,5 @@
 
 With `--address-reuse`, the simulator no longer requires that a freed region's first block stays unmapped, and its row size applies only until another region begins there.
 It checks instead that no region has bytes outside its cells. Scenarios without that option keep both checks.
+
+**Review.** A model that did not write these changes has read them, and found them as strict.

@@ -68,9 +68,14 @@ void PathConflictFinder::check_pair(const PathUse& first, const PathUse& second)
 }
 
 std::string PathConflictFinder::describe_path(PathKey key) const {
-  const std::vector<PathUse>& uses = uses_.at(key);
-  const auto change = std::ranges::find(uses, PathUseKind::change, &PathUse::kind);
-  return change != uses.end() ? change->path : "a path in a --common-directory";
+  // A carried output has the key of its path's entries, and a change that of its contents.
+  for (const PathKey candidate : {key, PathKey{to_index(key) - to_index(PathAspect::entries)}}) {
+    const auto uses = uses_.find(candidate);
+    if (uses == uses_.end()) continue;
+    const auto change = std::ranges::find(uses->second, PathUseKind::change, &PathUse::kind);
+    if (change != uses->second.end()) return change->path;
+  }
+  return "a path in a --common-directory or on a host's own disk";
 }
 
 }  // namespace tidemark

@@ -33,7 +33,7 @@ void set_path_use_table(PathUseTable*, Rank) {}
 std::optional<std::string> find_directory_warning() { return std::nullopt; }
 bool is_log_stopped_for_subprocess() { return false; }
 std::optional<std::string> find_host_dependency() { return std::nullopt; }
-void check_local_outputs(bool) {}
+void check_local_outputs(bool, bool) {}
 void track_initial_high_descriptors(const std::string&) {}
 void set_restored_paths(const std::vector<std::string>&) {}
 void forbid_file_lock_waits() {}

@@ -260,7 +260,7 @@ void record_first_host(const std::vector<std::string>& common_directories) {
 
 void set_path_use_table(PathUseTable* table, Rank rank) {
   host_paths.set_table(table, rank);
-  set_output_table(table);
+  set_output_table(table, rank);
   set_lock_use_table(table, rank);
 }
 

@@ -35,8 +35,9 @@ std::optional<std::string> find_directory_warning();
 // Marks the result as unverified if the rank has left an output on an earlier host; see
 // local_outputs.h. One with a copy is created if `is_exiting`. One in a common directory counts
 // only if `is_exiting`, because the rank may replace it until then. Precedes each commit and a
-// successful exit. Thread-safe.
-void check_local_outputs(bool is_exiting);
+// successful exit. A snapshot without images has no copies, so with `may_resume_in_main` an output
+// counts as having none. Thread-safe.
+void check_local_outputs(bool is_exiting, bool may_resume_in_main = false);
 // Under RestartMode::phases, these find the rank's outputs on this host's own disk, as far as it
 // opens and renames them through the C library. The first follows begin_setup_tracking(), and the
 // second end_setup_tracking(). The others do nothing without them, and are thread-safe.

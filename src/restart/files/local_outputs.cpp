@@ -21,6 +21,7 @@ constinit LocalOutputs* local_outputs = nullptr;
 // allocation.
 constinit FirstReason postponed_path;
 constinit PathUseTable* output_table = nullptr;
+constinit Rank output_rank{};
 // A file that this rank has changed after another one had created it from a copy.
 constinit FirstReason replaced_copy_path;
 // See add_unknown_outputs().
@@ -51,6 +52,15 @@ bool create_output(const std::string& path, const OutputCopy& copy) {
          copy.create_file(path);
 }
 
+// A copy has only one rank's changes, so the job is unverified if two ranks record one path. A file
+// has no entries, so that aspect conflicts with no other use.
+bool record_carried_output(const std::string& path) {
+  const PathKey key = compute_path_key(path, PathAspect::entries);
+  return output_table != nullptr &&
+         output_table->insert_entry({key, PathUseKind::access, output_rank}) &&
+         output_table->insert_entry({key, PathUseKind::write, output_rank});
+}
+
 }  // namespace
 
 // Libraries keep what they can compute again below `.cache`, as the XDG specification says.
@@ -68,7 +78,10 @@ FixedMessage describe_lost_outputs(const char* first_path, size_t lost_count) {
       first_path, lost_count > 1 ? fmt::format(", like {} more,", lost_count - 1) : "");
 }
 
-void set_output_table(PathUseTable* table) { output_table = table; }
+void set_output_table(PathUseTable* table, Rank rank) {
+  output_table = table;
+  output_rank = rank;
+}
 
 void add_local_output(std::string_view path, LocalOutput output) {
   if (is_inside_library_heap()) postponed_path.set_reason(FixedMessage("{}", path));
@@ -160,7 +173,7 @@ void mark_outputs_on_earlier_host() {
   is_check_due = true;
 }
 
-void check_local_outputs(bool is_exiting) {
+void check_local_outputs(bool is_exiting, bool may_resume_in_main) {
   if (log_state.is_detached) return;
   if (replaced_copy_path.is_set()) {
     const FixedMessage reason("it changes {}, where a rank from another host has stored its output",
@@ -180,8 +193,8 @@ void check_local_outputs(bool is_exiting) {
       if (!output.is_on_earlier_host) continue;
       if (!output.is_host_local && is_common_path(path)) continue;
       if (is_on_shared_volume(path)) continue;
-      if (output.copy && output.copy->is_valid() &&
-          (!is_exiting || create_output(path, *output.copy))) {
+      if (output.copy && output.copy->is_valid() && record_carried_output(path) &&
+          (is_exiting ? create_output(path, *output.copy) : !may_resume_in_main)) {
         continue;
       }
       is_final = is_final || !is_common_path(path);

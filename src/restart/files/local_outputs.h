@@ -28,7 +28,7 @@ bool is_disposable_path(const std::string& path);
 FixedMessage describe_lost_outputs(const char* first_path, size_t lost_count);
 
 // `table` is that of the node, in which its ranks announce the files that they create from copies.
-void set_output_table(PathUseTable* table);
+void set_output_table(PathUseTable* table, Rank rank);
 // `path` may be a renamed directory, which then stands for the outputs in it. Without
 // `output.copy`, it invalidates the earlier copy.
 void add_local_output(std::string_view path, LocalOutput output);
