@@ -102,12 +102,17 @@ TEST_F(OpenMp, RestoredRankKeepsItsThreadsAndMayUseItsWholeShare) {
     EXPECT_EQ(thread.core_count, thread.rank == 0 ? 2 : 1);
 }
 
+// A local rank is unique only among the running workers, so none exits before all have started.
 TEST(WorkerEnvironment, WrapperSeesItsRankInsteadOfAnInheritedOne) {
-  const ProcessResult result = run_job(
-      {.node_count = 2,
-       .worker_count = 4,
-       .command = {"sh", "-c", "echo $TIDEMARK_RANK/$TIDEMARK_WORKER_COUNT/$TIDEMARK_LOCAL_RANK"},
-       .environment = {"TIDEMARK_RANK=7"}});
+  const TemporaryDirectory directory;
+  const ProcessResult result = run_job({.node_count = 2,
+                                        .worker_count = 4,
+                                        .command = {"sh", "-c", R"sh(
+         echo $TIDEMARK_RANK/$TIDEMARK_WORKER_COUNT/$TIDEMARK_LOCAL_RANK
+         cd "$0" && touch $TIDEMARK_RANK
+         until [ "$(ls | wc -l)" = 4 ]; do sleep 0.01; done)sh",
+                                                    directory.get_scratch_path()},
+                                        .environment = {"TIDEMARK_RANK=7"}});
   std::istringstream lines(result.output);
   EXPECT_EQ(std::set(std::istream_iterator<std::string>(lines), {}),
             (std::set<std::string>{"0/4/0", "1/4/1", "2/4/0", "3/4/1"}));

@@ -1,7 +1,7 @@
 // In each step, every rank takes a ticket from one counter under one lock, until the file `stop`
 // exists. The private sums of the tickets show whether a rank has seen an increment that was lost.
 // Each rank also writes a strip before its acquire and under the lock, so its replay needs
-// previews. With the argument `fork`, each rank runs a subprocess before each acquire.
+// previews. With the argument `fork`, each rank has a subprocess during each acquire.
 #include <sys/wait.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
@@ -23,10 +23,10 @@ struct SharedState {
   uint64_t last_step;
 };
 
-void run_subprocess() {
+pid_t start_subprocess() {
   const pid_t child_id = ::fork();
   if (child_id == 0) std::_Exit(0);
-  if (::waitpid(child_id, nullptr, 0) != child_id) std::abort();
+  return child_id;
 }
 
 }  // namespace
@@ -45,9 +45,10 @@ int main(int argument_count, char** /*arguments*/) {
   uint64_t step = 0;
   for (bool is_last_step = false; !is_last_step;) {
     ++step;
-    if (argument_count > 1) run_subprocess();
+    const pid_t child_id = argument_count > 1 ? start_subprocess() : 0;
     for (size_t page = 0; page < kEarlyPageCount; ++page) strip[page * kPageWordCount] += step;
     tdm_acquire_lock(0);
+    if (child_id != 0 && ::waitpid(child_id, nullptr, 0) != child_id) std::abort();
     const uint64_t ticket = state.next_ticket++;
     ticket_sum += ticket;
     strip[step * 131 % kStripPageCount * kPageWordCount + 1] += ticket;
