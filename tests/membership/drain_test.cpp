@@ -146,7 +146,7 @@ TEST(Drain, TargetWithoutMemoryCancelsIt) {
 TEST(Drain, SpareWithoutMemoryGetsNoReplicaAfterACrash) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
-    auto options = create_options(create_layout(5, 8, 2, 1, seed % 2), seed);
+    auto options = create_options(create_layout(5, 8, 2, 1, seed % 2 == 0 ? UINT32_MAX : 1), seed);
     options.small_nodes = {4};
     Cluster cluster(options);
     cluster.start_job();
