@@ -23,3 +23,5 @@ A part whose `fsync` takes longer at the job's end stays in the directory until 
 ## Test
 
 The script, on a FUSE file system.
+
+The open finding `hung_snapshot_directory_ends_job` shows that a directory which stays hung ends the job. No fix was tried.

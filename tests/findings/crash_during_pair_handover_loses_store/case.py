@@ -1,6 +1,6 @@
-"""Two hosts with two nodes each. Node 0, which runs the etcd member of host 0, is drained. When that
-member has ended, node 2, which runs the other member, crashes and is restarted. The control kills
-node 2 after node 0 has exited.
+"""Two hosts with two nodes each. Node 0, which runs the etcd member of host 0, is drained. When
+that member has ended, node 2, which runs the other member, crashes and is restarted. The
+control kills node 2 after node 0 has exited.
 """
 import os
 import signal

@@ -1,4 +1,5 @@
-"""Usage: solver.py FILE_COUNT. Rank 1 holds the flock of its own log, and rank 0 locks FILE_COUNT new files in each step.
+"""Usage: solver.py FILE_COUNT. Rank 1 holds the flock of its own log, and rank 0 locks
+FILE_COUNT new files in each step.
 Rank 0 waits in step N while the file pause.N exists."""
 import fcntl
 import os

@@ -1,4 +1,5 @@
-"""In step 3, rank 1 creates the directory result.tmp, computes while ../hold/compute exists, fills it and renames it."""
+"""In step 3, rank 1 creates the directory result.tmp, computes while ../hold/compute exists,
+fills it and renames it."""
 import os
 import time
 

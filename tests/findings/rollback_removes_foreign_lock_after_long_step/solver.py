@@ -1,4 +1,5 @@
-"""In step 3, rank 0 holds the lock directory case.lockdir while it computes, which lasts while ../hold/compute exists."""
+"""In step 3, rank 0 holds the lock directory case.lockdir while it computes, which lasts while
+../hold/compute exists."""
 import contextlib
 import os
 import time
