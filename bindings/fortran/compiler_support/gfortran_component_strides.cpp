@@ -5,14 +5,6 @@
 
 namespace {
 
-// Returns the descriptor if `reference` is its member `name`, or NULL_TREE.
-tree find_member_owner(tree reference, const char* name) {
-  if (TREE_CODE(reference) != COMPONENT_REF || !has_name_prefix(TREE_OPERAND(reference, 1), name))
-    return NULL_TREE;
-  tree record = TREE_OPERAND(reference, 0);
-  return find_element_type_name(TREE_TYPE(record)) != nullptr ? record : NULL_TREE;
-}
-
 // Returns the type of the part, or of its elements, if `value` is the address of a part of a record
 // or of a complex number. Returns NULL_TREE for a string, of which the array may have a substring.
 tree find_component_type(tree value) {
@@ -43,12 +35,7 @@ tree find_element_size(tree descriptor, tree component_type) {
 // The statements leave a span that is no multiple of `element_size`.
 gimple_seq build_stride_update(tree descriptor, tree element_size) {
   gimple_seq statements = nullptr;
-  const auto evaluate = [&](tree expression) {
-    gimple_seq part = nullptr;
-    tree value = force_gimple_operand(unshare_expr(expression), &part, true, NULL_TREE);
-    gimple_seq_add_seq(&statements, part);
-    return value;
-  };
+  const auto evaluate = [&](tree expression) { return add_evaluation(statements, expression); };
   tree span = build_member(descriptor, "span");
   tree type = TREE_TYPE(span);
   tree size = fold_convert(type, element_size);

@@ -65,35 +65,12 @@ void check_element_type(gimple* call, tree argument, tree dummy_type) {
            actual_name);
 }
 
-gcall* build_gap_error(location_t location) {
-  const expanded_location position = expand_location(location);
-  char* const line = xasprintf("At line %d of file %s", position.line, position.file);
-  tree line_text = build_text(line);
-  free(line);
-  tree function = build_fn_decl(
-      "_gfortran_runtime_error_at",
-      build_varargs_function_type_list(void_type_node, ptr_type_node, ptr_type_node, NULL_TREE));
-  // It does not return.
-  TREE_THIS_VOLATILE(function) = 1;
-  return gimple_build_call(function, 2, line_text,
-                           build_text("gfortran passes a noncontiguous associate name without its "
-                                      "strides; pass the selector itself"));
-}
-
 // Older releases pass an associate name to an explicit-shape or contiguous argument without packing
 // it.
 void insert_gap_check(gimple_stmt_iterator& call, tree descriptor) {
-  const location_t location = gimple_location(gsi_stmt(call));
-  gimple_seq statements = nullptr;
-  tree has_gap = force_gimple_operand(build_gap_test(descriptor), &statements, true, NULL_TREE);
-  tree error_label = create_artificial_label(location);
-  tree call_label = create_artificial_label(location);
-  gimple_seq_add_stmt(&statements, gimple_build_cond(NE_EXPR, has_gap, boolean_false_node,
-                                                     error_label, call_label));
-  gimple_seq_add_stmt(&statements, gimple_build_label(error_label));
-  gimple_seq_add_stmt(&statements, build_gap_error(location));
-  gimple_seq_add_stmt(&statements, gimple_build_label(call_label));
-  gsi_insert_seq_before(&call, statements, GSI_SAME_STMT);
+  insert_runtime_check(call, {build_gap_test(descriptor)},
+                       "gfortran passes a noncontiguous associate name without its strides; pass "
+                       "the selector itself");
 }
 
 // Returns the variable if `reference` is the data member of a descriptor, or NULL_TREE.
@@ -105,27 +82,17 @@ tree find_descriptor(tree reference) {
                                                                                    : NULL_TREE;
 }
 
-// The associate name of SELECT RANK is an artificial variable, such as __tmp_REAL_8_rank_1.
-bool is_select_rank_name(tree descriptor) {
-  return has_name_prefix(descriptor, "__tmp_") &&
-         strstr(IDENTIFIER_POINTER(DECL_NAME(descriptor)), "_rank_") != nullptr;
-}
-
-// This includes the arrays of a BLOCK construct, which are packed unless they are contiguous.
-bool is_associate_name(tree descriptor) {
-  if (is_select_rank_name(descriptor)) return true;
-  return !DECL_ARTIFICIAL(descriptor) && !is_global_var(descriptor) &&
-         !chain_member(descriptor, BLOCK_VARS(DECL_INITIAL(current_function_decl)));
-}
-
-// Whether `type` is the descriptor of an assumed-shape argument with the attribute CONTIGUOUS.
-bool is_contiguous_dummy(tree type) {
-  // The front end's lang_type has no plugin header. It begins with the rank, the corank and the
-  // gfc_array_kind.
-  constexpr int kAssumedShapeContiguous = 2;
-  const int* const members = reinterpret_cast<const int*>(TYPE_LANG_SPECIFIC(type));
-  return find_element_type_name(type) != nullptr && members != nullptr &&
-         members[2] == kAssumedShapeContiguous;
+// For RANK (*), gfortran passes the descriptor itself to an argument that expects its data.
+void repair_assumed_size_argument(gimple_stmt_iterator& call, unsigned index, tree dummy_type) {
+  tree argument = gimple_call_arg(gsi_stmt(call), index);
+  if (TREE_CODE(argument) != ADDR_EXPR || TREE_CODE(dummy_type) == RECORD_TYPE) return;
+  tree variable = TREE_OPERAND(argument, 0);
+  if (!is_select_rank_name(variable) || find_element_type_name(TREE_TYPE(variable)) == nullptr)
+    return;
+  tree data = create_tmp_var(ptr_type_node, "data");
+  gsi_insert_before(&call, gimple_build_assign(data, build_member(variable, "data")),
+                    GSI_SAME_STMT);
+  gimple_call_set_arg(gsi_stmt(call), index, data);
 }
 
 // Checks one procedure in statement order.
@@ -188,10 +155,12 @@ class SectionChecker {
       tree argument = gimple_call_arg(call, index);
       tree dummy_type = TREE_TYPE(TREE_VALUE(parameter));
       check_element_type(call, argument, dummy_type);
+      repair_assumed_size_argument(iterator, index, dummy_type);
       const tree* const descriptor = descriptors_.get(argument);
       if (descriptor != nullptr && TREE_CODE(dummy_type) == ARRAY_TYPE)
         insert_gap_check(iterator, *descriptor);
-      if (TREE_CODE(argument) == ADDR_EXPR && is_contiguous_dummy(dummy_type) &&
+      if (TREE_CODE(argument) == ADDR_EXPR &&
+          get_array_kind(dummy_type) == kContiguousAssumedShape &&
           is_associated_descriptor(TREE_OPERAND(argument, 0)))
         insert_gap_check(iterator, TREE_OPERAND(argument, 0));
     }

@@ -4,7 +4,16 @@
 
 // The plugin headers lack the front end's own. These are weak, because the plugin is also loaded
 // for C files and at link time. NOLINTBEGIN(readability-identifier-naming)
-struct gfc_expr;
+struct gfc_expr {
+  int expr_type;
+  // The beginning of its gfc_typespec.
+  struct {
+    int type;
+    int kind;
+    // The gfc_charlen of a string. Other types have another pointer here.
+    void* length;
+  } ts;
+};
 struct gfc_intrinsic_sym;
 [[gnu::weak]] gfc_intrinsic_sym* gfc_find_function(const char* name);
 [[gnu::weak]] bool gfc_check_transfer(gfc_expr* source, gfc_expr* mold, gfc_expr* size);
@@ -13,6 +22,7 @@ struct gfc_intrinsic_sym;
 [[gnu::weak]] gfc_expr* gfc_copy_expr(gfc_expr* expression);
 [[gnu::weak]] gfc_expr* gfc_get_parentheses(gfc_expr* expression);
 [[gnu::weak]] void gfc_replace_expr(gfc_expr* target, gfc_expr* source);
+[[gnu::weak]] void gfc_resolve_substring_charlen(gfc_expr* expression);
 // NOLINTEND(readability-identifier-naming)
 
 namespace {
@@ -20,9 +30,22 @@ namespace {
 // The entry is in the middle of a table, so it may be smaller.
 constexpr size_t kMaxMemberCount = 32;
 
+// A substring of a component with a deferred length has the component's gfc_charlen, which would
+// give the temporary for the parentheses the length 0. Other expressions than substrings stay
+// unchanged.
+void resolve_substring_length(gfc_expr* expression) {
+  void* const length = expression->ts.length;
+  expression->ts.length = nullptr;
+  gfc_resolve_substring_charlen(expression);
+  if (expression->ts.length == nullptr) expression->ts.length = length;
+}
+
 bool check_transfer(gfc_expr* source, gfc_expr* mold, gfc_expr* size) {
-  if (is_subref_array(source) && !gfc_is_class_array_ref(source, nullptr))
-    gfc_replace_expr(source, gfc_get_parentheses(gfc_copy_expr(source)));
+  if (is_subref_array(source) && !gfc_is_class_array_ref(source, nullptr)) {
+    gfc_expr* const copy = gfc_copy_expr(source);
+    resolve_substring_length(copy);
+    gfc_replace_expr(source, gfc_get_parentheses(copy));
+  }
   return gfc_check_transfer(source, mold, size);
 }
 

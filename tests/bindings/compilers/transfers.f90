@@ -5,11 +5,15 @@ program transfer_components
     real(8) :: bed, depth
     character(4) :: name
   end type
+  type :: name_table
+    character(:), allocatable :: names(:)
+  end type
   type(cell), parameter :: kCells(2) = [cell(1, 2, 'abcd'), cell(3, 4, 'efgh')]
   real(8), parameter :: kDepths(2) = transfer(kCells%depth, [0d0])
   type(cell), target :: cells(2)
   real(8), pointer :: depths(:)
   character(4) :: names(2)
+  type(name_table) :: table
 
   cells = kCells
   depths => cells%depth
@@ -22,6 +26,9 @@ program transfer_components
   if (transfer(names(:)(2:3), repeat(' ', 4)) /= 'bcfg') error stop 6
   if (size(transfer(cells, [0d0])) /= 6) error stop 7
   call check_polymorphic_cells(cells)
+  table%names = names
+  if (transfer(table%names(:)(2:size(names) + 1), repeat(' ', 4)) /= 'bcfg') error stop 9
+  if (len(table%names) /= 4) error stop 10
 
 contains
 
