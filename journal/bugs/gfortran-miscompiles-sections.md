@@ -28,13 +28,31 @@ These two changes were run with release 12 only.
 The first fix repaired one use, the address of a section. A probe then showed the same mistake for assumed and explicit shapes, `class(*)`, output statements and the library's intrinsics, so it was replaced by one rule:
 where a pointer is associated with a component, the plugin moves the span into the strides. Of 79 lines of a probe, 46 differed from flang 22's before, and 4 after. None became wrong.
 The rule first covered temporaries too, which broke `plane(1:2, 1:2) => cells%depth`, because the front end sets that span from a constant. `cells%depth` itself for `class(*)` lacks the component's offset, and is a compile error.
-This was run with release 12 only. `fortran_component_pointer_loses_span` stays open: strides cannot express a span that is no multiple of the element's size, and an error there would refuse programs that work.
+This was run with release 12 only.
 
-**Open regression** (`fortran_transfer_of_substrings_crashes`, from the same tester). For `(table%names(:)(1:n))` with a deferred length, gfortran 12 copies into a temporary of length 0 with a null address.
-Concatenation with an empty string does not compile, and an array constructor gives wrong characters. Refusing all deferred lengths would break `names(:)(1:n)` of a plain variable, which the parentheses make right,
-and no exported function was found that tells the two apart. The repair stays, because without it a proper substring gives wrong characters with status 0.
+**Spans that strides cannot express** (`fortran_component_pointer_loses_span`). An error at the association would refuse programs that work, because element accesses and `select type` use the span.
+So `gfortran_spans.cpp` acts on the uses of pointers. An offset that is added to their data without the span is scaled at run time. Where such an array reaches a descriptor, a procedure or an intrinsic that ignores spans,
+the program stops with the line if the span exceeds the element size and there are several elements. A probe had 3,326 programs: 7 types, 5 kinds of pointer, 51 uses, and a component or a plain array as the target.
 
-**Tests.** The findings, `CompilerSupport.MiscompiledSectionsAreRefused`, `CompilerSupport.PointerToAComponentHasItsElements` and `CompilerSupport.TransferOfAComponentIsRight`.
+| Release | Wrong with status 0, before | After | Errors with a line, after |
+|---|---|---|---|
+| 12, against the earlier plugin | 639 | 116 | 343 |
+| 14, against no plugin | 645 | 68 | 324 |
+
+What remains is `is_contiguous`, deferred lengths, which are mostly wrong for plain targets too, and with release 14 copies of a module's polymorphic pointer. No program with a plain target got an error. Five with release 12, and nine with 14, had been right and now stop: all are `associated` with a section of a component.
+
+- The first version read the span of temporaries and of all class containers. gfortran leaves some uninitialized, which gave a false error. A polymorphic pointer's span now counts only if its assignment has stored a copy in `dtype.version`.
+- Release 16 stores the element size 1 for a module's pointer with a deferred length, so the scaling made right programs wrong. The pass is omitted from release 15 on.
+- `associated(p, cells%depth)` gets the descriptor of `cells` without the component's offset. It is an error if `p` begins in the first cell, because only then can the answer be true. That includes a pointer to another component, for which false was right.
+- Under `rank (*)`, gfortran passed the descriptor in place of its data, which the plugin now substitutes.
+- Cost: a few comparisons per call with a noncontiguous pointer. A stencil over such pointers has as many instructions as before. A loop of two operations over a polymorphic pointer took 0.64, 0.63 and 0.57 s instead of 0.63, 0.50 and 0.53,
+  on a loaded machine. Before the test of the stored copy came first, it took 1.9 times as long.
+
+**A regression** (`fortran_transfer_of_substrings_crashes`, from the same tester). For `(table%names(:)(1:n))` with a deferred length, gfortran 12 copied into a temporary of length 0 with a null address.
+Concatenation with an empty string does not compile, and an array constructor gives wrong characters. The plugin now lets the front end compute a length of the substring's own, for which it needs the offset of one member of `gfc_expr`.
+Of 110 forms, 37 agreed with flang 22 without the plugin, 61 with the earlier one, and 90 now. None of the other 20 is right without the plugin: `fortran_deferred_length_section_is_wrong` stays open, because the length is lost inside the front end.
+
+**Tests.** The findings, `CompilerSupport.MiscompiledSectionsAreRefused`, `CompilerSupport.PointerToAComponentHasItsElements`, `CompilerSupport.SpanOfAPointerIsUsedOrRefused` and `CompilerSupport.TransferOfAComponentIsRight`.
 
 **Two more forms** (`fortran_contiguous_associate_is_miscompiled`, from the tester of clients and paging, a model). An associate name for a `contiguous` argument now has the test of strides too.
 Only the third member of the front end's `lang_type` shows that attribute, which was checked with release 12 only. The part of a complex array for a pointer argument is a compile error.
