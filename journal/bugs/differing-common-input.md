@@ -16,8 +16,32 @@ that table into its checkpoints. On another host, each dependency on a common pa
 | The rank hashes the file when it opens it | Closing that descriptor would release the program's record locks |
 | The job waits for all hashes | A directory of 100 GB would delay each start by minutes |
 
-**Remaining.** `large_differing_common_input_changes_result`: until a checkpoint has a file's hash, only its size is compared.
+**Second fix** (`large_differing_common_input_changes_result`, by the first fixer, a model). Until a checkpoint had a file's hash, only its size was compared, and
+entries beyond 250,000 not at all. Now whatever was not shown equal is unverified. A call that only tests a file needs no hash. Four changes keep status 0 for equal copies:
 
-**Cost.** Each node reads the common directories once, after the first second with the lowest priority, and calls `lstat` for each entry before it starts. Each rank keeps 24 bytes for each file.
+- The start waits for the smallest files up to 16 GiB, for a quarter of `--start-timeout`. It waited 1 s.
+- A second thread reads the files that ranks open, so an input does not queue behind unused ones.
+- New hashes cause a checkpoint, at doubling intervals. They used to wait for the next regular one, up to 45 s.
+- One unchanged inode under one boot ID needs no hash.
 
-**Tests.** The script, and `DIFFERENCE_ROWS` in `tests/contract/rows/paths.py`.
+| Rejected by reading | Why |
+|---|---|
+| The rank waits in `open` for the hash | A crash during that wait finds no hash either, so the window is the same |
+| The log of the rank's reads | It covers bytes that the rank has already read, which a replay has or verifies. The differing bytes are those that it has not read |
+| Equal modification times, or agreement of the surviving hosts | The finding's copies can meet both |
+| Hashing the installation | It is tens of gigabytes of `/usr`, `/opt` and read-only mounts, whose files differ harmlessly between hosts. Without a hash, each restart that imports a module would be unverified |
+
+**Remaining.** A second start in `main` has no checkpoint, and so no table. Comparing it needs the tables in the shards, which is a change of the protocol. Installations are not compared.
+
+**Cost.** Each node calls `lstat` for each entry, and reads the common directories once. Each rank keeps 32 bytes for each file. A crash before a file's hash is stored now gives status 1 with
+equal copies too, as in the finding's control, and so does any crash with a directory far beyond 250,000 entries. An empty job on two local nodes, old and new alternately, three runs each:
+
+| Common directory | Before | After |
+|---|---|---|
+| Empty | 0.12 to 0.18 s | 0.13 to 0.16 s |
+| 50,000 files of 4 kB | 0.59 to 0.80 s | 0.66 to 0.69 s |
+| One file of 4 GiB, cached | 1.0 to 1.2 s | 1.1 s |
+| The same from the disk | 1.1 to 1.2 s | 4.1 to 4.9 s |
+| One file of 1 TiB | 1.1 to 1.2 s | 0.2 s |
+
+**Tests.** The two scripts, `requested_common_input_is_hashed_first`, `FirstHostDigestsTest`, and `DIFFERENCE_ROWS` in `tests/contract/rows/paths.py`.

@@ -154,7 +154,10 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
   if (options.restart.mode == RestartMode::automatic) {
     directory_watcher_.emplace(options.restart.common_directories, store_.map_path_use_table(),
                                self_.incarnation);
-    file_hasher_.emplace(options.restart.common_directories, store_.map_path_use_table());
+    // A node that rejoins starts no rank for the first time.
+    file_hasher_.emplace(
+        options.restart.common_directories, store_.map_path_use_table(),
+        eviction_count == 0 ? options.start_timeout / 4 : std::chrono::milliseconds{});
   }
   transport_.disable_automatic_flushes();
   connect_service<Envelope>(Service::protocol,

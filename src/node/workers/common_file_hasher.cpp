@@ -1,6 +1,8 @@
 #include "node/workers/common_file_hasher.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -14,15 +16,21 @@
 #include "common/file_digest_table.h"
 #include "common/file_systems.h"
 #include "common/path_use_table.h"
+#include "snapshot/undo_directory.h"
 
 namespace tidemark {
 namespace {
 
 namespace fs = std::filesystem;
 
-// The ranks' first checkpoints have the hashes of what the thread reads in this time.
-constexpr std::chrono::seconds kMaxStartDelay{1};
-constexpr off_t kMaxUrgentSize = off_t{1} << 30;
+using Clock = std::chrono::steady_clock;
+
+// The total size of the files for which the node's start waits.
+constexpr off_t kMaxInitialSizeBytes = off_t{16} << 30;
+constexpr std::chrono::seconds kSilentWaitTime{4};
+constexpr std::chrono::milliseconds kRequestPollInterval{50};
+// It doubles with each version of the table, because each costs a checkpoint.
+constexpr std::chrono::seconds kFirstVersionInterval{2};
 constexpr size_t kChunkSize = size_t{256} << 10;
 constexpr int kLowestPriority = 19;
 // For anything but a readable regular file with some bytes.
@@ -33,6 +41,7 @@ struct ListedFile {
   // It is 0 unless there are contents to read.
   off_t size = 0;
   std::string path;
+  uint64_t inode_hash = 0;
 };
 
 using Listing = std::map<PathKey, ListedFile>;
@@ -56,7 +65,9 @@ void list_path(const fs::path& path, Listing& listing) {
     return add_key(PathAspect::contents, {hash_text(fs::read_symlink(path, error))});
   if (!S_ISDIR(status.st_mode)) {
     const off_t size = S_ISREG(status.st_mode) ? status.st_size : 0;
-    return add_key(PathAspect::contents, {type << 48 | size, size, path});
+    const std::string inode = fmt::format("{} {} {} {}", status.st_dev, status.st_ino,
+                                          status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+    return add_key(PathAspect::contents, {type << 48 | size, size, path, hash_text(inode)});
   }
   if (struct statfs file_system{};
       ::statfs(path.c_str(), &file_system) != 0 || !is_host_local_file_system(file_system.f_type)) {
@@ -72,47 +83,128 @@ void list_path(const fs::path& path, Listing& listing) {
   add_key(PathAspect::entries, {names_hash});
 }
 
-uint64_t hash_contents(const std::string& path, std::span<std::byte> buffer,
-                       const std::weak_ptr<bool>& token) {
+struct PendingFile {
+  off_t size = 0;
+  std::string path;
+  // In FileDigestTable::digests.
+  size_t index = 0;
+};
+
+// What the two threads share.
+struct HashTask {
+  void hash_file(const PendingFile& file, std::span<std::byte> buffer) const;
+  void hash_files(std::span<const PendingFile> selected_files) const;
+  // Also increments the table's version. Returns once that covers all files.
+  void serve_requests();
+
+  Mapping mapping;
+  std::weak_ptr<bool> token;
+  FileDigestTable& table = reinterpret_cast<PathUseTable*>(mapping.data())->get_file_digests();
+  // From the smallest to the largest.
+  std::vector<PendingFile> files{};
+  std::atomic<bool> has_new_hashes = false;
+  std::atomic<bool> is_complete = false;
+};
+
+void HashTask::hash_file(const PendingFile& file, std::span<std::byte> buffer) const {
+  FileDigest& digest = table.digests[file.index];
+  // The other thread may finish the same file first.
+  const auto is_needed = [&] {
+    return !token.expired() && digest.load_contents_hash() == FileDigest::kPendingHash;
+  };
+  if (!is_needed()) return;
   // The path may be that of a pipe by now.
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
-  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_NOREUSE);
+  const FileDescriptor input(
+      ::open(file.path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  ::posix_fadvise(input.get(), 0, 0, POSIX_FADV_NOREUSE);
   uint64_t hash = 0;
   ssize_t size = 0;
-  for (off_t offset = 0; (size = ::pread(file.get(), buffer.data(), buffer.size(), offset)) > 0;
+  for (off_t offset = 0; (size = ::pread(input.get(), buffer.data(), buffer.size(), offset)) > 0;
        offset += size) {
-    if (token.expired()) return FileDigest::kPendingHash;
+    if (!is_needed()) return;
     hash = compute_checksum(buffer.data(), size, hash);
   }
-  return size < 0 ? kNoContentsHash : std::max(hash, kNoContentsHash);
+  uint64_t expected = FileDigest::kPendingHash;
+  std::atomic_ref(digest.contents_hash)
+      .compare_exchange_strong(expected,
+                               size < 0 ? kNoContentsHash : std::max(hash, kNoContentsHash));
+}
+
+void HashTask::hash_files(std::span<const PendingFile> selected_files) const {
+  std::vector<std::byte> buffer(kChunkSize);
+  for (const PendingFile& file : selected_files) hash_file(file, buffer);
+}
+
+void HashTask::serve_requests() {
+  std::vector<std::byte> buffer(kChunkSize);
+  Clock::duration version_interval = kFirstVersionInterval;
+  Clock::time_point next_version_time;
+  while (!token.expired() && !is_complete) {
+    if (Clock::now() >= next_version_time && has_new_hashes.exchange(false)) {
+      ++table.version;
+      next_version_time = Clock::now() + version_interval;
+      version_interval *= 2;
+    }
+    if (!table.has_new_request.exchange(false)) {
+      std::this_thread::sleep_for(kRequestPollInterval);
+      continue;
+    }
+    for (const PendingFile& file : files) {
+      if (table.is_requested[file.index]) hash_file(file, buffer);
+    }
+    has_new_hashes = true;
+  }
+  ++table.version;
 }
 
 }  // namespace
 
-CommonFileHasher::CommonFileHasher(const std::vector<std::string>& directories, Mapping table) {
+CommonFileHasher::CommonFileHasher(const std::vector<std::string>& directories, Mapping table,
+                                   std::chrono::milliseconds timeout) {
   Listing listing;
   for (const std::string& directory : directories)
     list_path(fs::weakly_canonical(directory), listing);
-  FileDigestTable& shared_table = reinterpret_cast<PathUseTable*>(table.data())->get_file_digests();
-  std::multimap<off_t, std::pair<std::string, FileDigest*>> pending_files;
+  if (listing.empty()) return;
+  const std::shared_ptr<HashTask> task(new HashTask{std::move(table), token_});
+  const std::string boot_id = read_boot_id();
+  // Without a boot ID, the file counts as another one for each node.
+  const uint64_t host_hash =
+      boot_id.empty() ? Clock::now().time_since_epoch().count() : hash_text(boot_id);
   for (auto& [key, file] : listing) {
-    FileDigest& digest = shared_table.digests[shared_table.count++];
-    digest = {key, file.status_hash, file.size == 0 ? kNoContentsHash : FileDigest::kPendingHash};
-    if (file.size != 0) pending_files.insert({file.size, {std::move(file.path), &digest}});
+    const size_t index = task->table.count++;
+    task->table.digests[index] = {key, file.status_hash, host_hash + file.inode_hash,
+                                  file.size == 0 ? kNoContentsHash : FileDigest::kPendingHash};
+    if (file.size != 0) task->files.push_back({file.size, std::move(file.path), index});
   }
-  if (pending_files.empty()) return;
-  start_detached_task([table = std::move(table), files = std::move(pending_files),
-                       token = std::weak_ptr(token_)] {
-    const auto start_time = std::chrono::steady_clock::now();
-    std::vector<std::byte> buffer(kChunkSize);
-    for (const auto& [size, file] : files) {
-      if (token.expired()) return;
-      // It applies to this thread alone, and to its requests to the disk.
-      if (size > kMaxUrgentSize || std::chrono::steady_clock::now() > start_time + kMaxStartDelay)
-        ::setpriority(PRIO_PROCESS, 0, kLowestPriority);
-      std::atomic_ref(file.second->contents_hash) = hash_contents(file.first, buffer, token);
-    }
-  }).wait_for(kMaxStartDelay);
+  if (task->files.empty()) return;
+  std::ranges::sort(task->files, {}, &PendingFile::size);
+  size_t initial_count = 0;
+  for (off_t remaining_size = kMaxInitialSizeBytes;
+       initial_count < task->files.size() && task->files[initial_count].size <= remaining_size;) {
+    remaining_size -= task->files[initial_count++].size;
+  }
+  std::promise<void> promise;
+  const std::future<void> initial_hashes = promise.get_future();
+  start_detached_task([task, initial_count, promise = std::move(promise)]() mutable {
+    task->hash_files(std::span(task->files).first(initial_count));
+    task->has_new_hashes = true;
+    promise.set_value();
+    // It applies to this thread alone, and to its requests to the disk.
+    ::setpriority(PRIO_PROCESS, 0, kLowestPriority);
+    task->hash_files(std::span(task->files).subspan(initial_count));
+    task->is_complete = true;
+  });
+  const Clock::time_point deadline = Clock::now() + timeout;
+  if (timeout > kSilentWaitTime &&
+      initial_hashes.wait_for(kSilentWaitTime) != std::future_status::ready) {
+    spdlog::warn(
+        "this node hashes its common directories for up to {} s before it answers the others",
+        std::chrono::ceil<std::chrono::seconds>(timeout).count());
+  }
+  // The ranks' first checkpoints have the hashes that exist by now.
+  if (initial_hashes.wait_until(deadline) == std::future_status::ready)
+    task->has_new_hashes = false;
+  start_detached_task([task] { task->serve_requests(); });
 }
 
 }  // namespace tidemark

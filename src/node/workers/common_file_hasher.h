@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <string>
 #include <vector>
@@ -8,15 +9,18 @@
 
 namespace tidemark {
 
-// Fills the FileDigestTable of one node. A thread reads the files from the smallest to the
-// largest, soon with the lowest priority, and ends with this object.
+// Fills the FileDigestTable of one node. One thread reads the files from the smallest to the
+// largest, beyond the first 16 GiB with the lowest priority. Another reads those that ranks
+// request. Both end with this object.
 class CommonFileHasher {
  public:
-  // Lists the directories, and waits briefly for the thread. `table` maps the PathUseTable.
-  CommonFileHasher(const std::vector<std::string>& directories, Mapping table);
+  // Lists the directories, and waits up to `timeout` for those first files, whose hashes the ranks'
+  // first checkpoints then have. `table` maps the PathUseTable.
+  CommonFileHasher(const std::vector<std::string>& directories, Mapping table,
+                   std::chrono::milliseconds timeout);
 
  private:
-  // The thread has a weak reference to it.
+  // The threads have a weak reference to it.
   const std::shared_ptr<bool> token_ = std::make_shared<bool>();
 };
 

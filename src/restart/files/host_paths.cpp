@@ -96,6 +96,7 @@ class HostPaths final : public ProcessResource {
     digests_.set_present_table(table != nullptr ? &table->get_file_digests() : nullptr);
     recorder_ = {table, rank, &digests_};
   }
+  bool take_new_digests() { return !is_on_other_host_ && digests_.take_new_version(); }
   bool is_record_omitted() const {
     return is_on_other_host_ &&
            !log_state.reader.is_from_host(present_identity_.compute_hash(), is_on_checkpoint_host_);
@@ -263,6 +264,8 @@ void set_path_use_table(PathUseTable* table, Rank rank) {
   set_output_table(table, rank);
   set_lock_use_table(table, rank);
 }
+
+bool take_new_digests() { return host_paths.take_new_digests(); }
 
 void record_displaced_call(long number, const SystemCallArguments& arguments) {
   host_paths.record_displaced_start();

@@ -27,6 +27,8 @@ void record_displaced_gap();
 // Precedes install_call_filter() and each restore. `table` is null in a detached replay, and
 // otherwise stays mapped until the process ends.
 void set_path_use_table(PathUseTable* table, Rank rank);
+// Returns true once whenever the node has hashes of common files for the next checkpoint to store.
+bool take_new_digests();
 // Returns why another host may lack a file or a directory of the program. Thread-safe.
 std::optional<std::string> find_host_dependency();
 // Returns how the first working directory makes a restart on another host unverified, as in "uses

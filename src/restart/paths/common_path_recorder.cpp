@@ -22,6 +22,23 @@ void for_each_dependency(const PathEntry& entry, PathAccess access, Function fun
   if (!is_directory && entry.status.st_nlink > 1) function(kLinkedFileKey, false);
 }
 
+// Returns null, or a relative clause that tells why the access may depend on the host.
+const char* describe_comparison(DigestComparison comparison, PathAccess access) {
+  switch (comparison) {
+    case DigestComparison::equal:
+      return nullptr;
+    case DigestComparison::unhashed:
+      if (access == PathAccess::status) return nullptr;
+      return "whose copy in a --common-directory cannot be compared, because no checkpoint has "
+             "its hash from the first host";
+    case DigestComparison::unlisted:
+      return "which cannot be compared, because the common directories have too many entries";
+    case DigestComparison::different:
+      break;
+  }
+  return "whose copy in a --common-directory differs from that of its first host";
+}
+
 }  // namespace
 
 void CommonPathRecorder::insert_key(PathKey key, PathUseKind kind) const {
@@ -30,7 +47,10 @@ void CommonPathRecorder::insert_key(PathKey key, PathUseKind kind) const {
 
 void CommonPathRecorder::record_access(const PathEntry& entry, PathAccess access) const {
   if (is_bytecode_cache(entry.path)) return;
-  insert_key(compute_path_key(entry.path, PathAspect::contents), PathUseKind::access);
+  const PathKey contents_key = compute_path_key(entry.path, PathAspect::contents);
+  insert_key(contents_key, PathUseKind::access);
+  if (access == PathAccess::read || access == PathAccess::update)
+    table_->get_file_digests().request_hash(contents_key);
   for_each_dependency(entry, access,
                       [&](PathKey key, bool) { insert_key(key, PathUseKind::access); });
 }
@@ -45,11 +65,12 @@ const char* CommonPathRecorder::record_displaced_access(const PathEntry& entry,
   const PathKey key = compute_path_key(entry.path, PathAspect::contents);
   // A replacement must not destroy another process's output.
   bool has_changed = table_->has_entry({key}) && !is_written(key);
-  bool has_differed = false;
+  const char* difference = nullptr;
   for_each_dependency(entry, access, [&](PathKey dependency, bool is_replaceable) {
     if (is_replaceable && is_written(dependency)) return;
     has_changed |= table_->has_entry({dependency});
-    has_differed = has_differed || (digests_ != nullptr && digests_->has_difference(dependency));
+    if (difference == nullptr && digests_ != nullptr)
+      difference = describe_comparison(digests_->compare_digests(dependency), access);
     insert_key(dependency, PathUseKind::dependency);
   });
   // It conflicts with the loss of events on any node.
@@ -57,7 +78,7 @@ const char* CommonPathRecorder::record_displaced_access(const PathEntry& entry,
   if (has_changed || table_->has_entry({kAnyPathKey})) {
     return "which another process may have changed on this host's disk during the job";
   }
-  if (has_differed) return "whose copy in a --common-directory differs from that of its first host";
+  if (difference != nullptr) return difference;
   // Only a write changes a file that has existed before such an open().
   if (may_change_path(access) && (access != PathAccess::update || entry.status.st_size == 0))
     record_write(entry, access);

@@ -7,6 +7,9 @@ for index in 0 1 2; do
   mkdir disk-$index && mount -t tmpfs none disk-$index || finish_test 2 "NOT REACHED: no mount"
 done
 
+# A script may redefine it.
+prepare_host_loss() { :; }
+
 # Usage: run_job_with_lost_host LOST_INDEX [OPTION...] -- PROGRAM... That host is lost with its disk. The program must
 # then end, since the file "stop" exists. Sets job_status.
 run_job_with_lost_host() {
@@ -18,6 +21,7 @@ run_job_with_lost_host() {
     process_ids+=($!)
   done
   wait_until_healthy 3
+  prepare_host_loss
   mount -t tmpfs none "disk-$1"
   kill_node "$1"
   wait_until_healthy 2
