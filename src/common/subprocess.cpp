@@ -173,15 +173,14 @@ bool is_own_tracer(pid_t process_id) {
   return name == kTracerProcessName;
 }
 
-bool has_debugger(pid_t process_id) {
+// Returns 0 for a process that is not traced.
+pid_t read_tracer_id(pid_t process_id) {
   constexpr std::string_view kKey = "TracerPid:";
   std::ifstream status("/proc/" + std::to_string(process_id) + "/status");
   for (std::string line; std::getline(status, line);) {
-    if (!line.starts_with(kKey)) continue;
-    const pid_t tracer_id = std::stoi(line.substr(kKey.size()));
-    return tracer_id != 0 && !is_own_tracer(tracer_id);
+    if (line.starts_with(kKey)) return std::stoi(line.substr(kKey.size()));
   }
-  return false;
+  return 0;
 }
 
 std::vector<ProcessStatus> list_processes() {
@@ -284,15 +283,21 @@ void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
     ::kill(process.process_id, signal_number);
 }
 
-std::vector<pid_t> stop_process_trees(std::vector<pid_t> process_ids) {
-  std::vector<pid_t> stopped_ids;
-  for (const ProcessStatus& process : list_process_trees(std::move(process_ids))) {
-    if (process.state != 'T' && process.state != 'Z' && !has_debugger(process.process_id) &&
-        ::kill(process.process_id, SIGSTOP) == 0) {
-      stopped_ids.push_back(process.process_id);
+StoppedProcesses stop_process_trees(std::vector<pid_t> process_ids) {
+  StoppedProcesses result;
+  const std::vector<ProcessStatus> processes = list_process_trees(std::move(process_ids));
+  for (const ProcessStatus& process : processes) {
+    if (process.state == 'T' || process.state == 'Z') continue;
+    const pid_t tracer_id = read_tracer_id(process.process_id);
+    if (tracer_id != 0 && !is_own_tracer(tracer_id)) continue;
+    if (process.state == 't' &&
+        std::ranges::count(processes, tracer_id, &ProcessStatus::process_id) != 0) {
+      result.tracee_ids.push_back(process.process_id);
+    } else if (::kill(process.process_id, SIGSTOP) == 0) {
+      result.signaled_ids.push_back(process.process_id);
     }
   }
-  return stopped_ids;
+  return result;
 }
 
 std::filesystem::path get_own_executable() {

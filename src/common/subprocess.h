@@ -100,9 +100,16 @@ std::vector<pid_t> list_process_tree_ids(pid_t process_id);
 // Sends a signal to the given processes and to all their descendants.
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number);
 
-// Likewise with SIGSTOP, except for traced processes, whose debugger would react to the signal.
-// Returns the processes that were not stopped already.
-std::vector<pid_t> stop_process_trees(std::vector<pid_t> process_ids);
+struct StoppedProcesses {
+  // They were not stopped already, and have got SIGSTOP.
+  std::vector<pid_t> signaled_ids;
+  // They are in a stop of the library's tracer, which is stopped too, so they can make no system
+  // call. They get no signal, because /proc does not show whether the program has stopped them.
+  std::vector<pid_t> tracee_ids;
+};
+
+// Like signal_process_trees() with SIGSTOP, except for processes whose debugger would react to it.
+StoppedProcesses stop_process_trees(std::vector<pid_t> process_ids);
 
 std::filesystem::path get_own_executable();
 

@@ -24,6 +24,8 @@ class ProcessFence {
 
  private:
   std::set<pid_t> stopped_ids_;
+  // See StoppedProcesses.
+  std::set<pid_t> tracee_ids_;
   bool are_all_stopped_ = false;
 };
 
