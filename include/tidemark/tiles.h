@@ -1,6 +1,6 @@
 /* Tiled arrays: shared floating-point arrays of which each rank declares the cells
  * that it writes, its tile, and the further cells that it reads, its halo. Tiles,
- * column strips and meshes then cost about as much as row strips.
+ * column strips and meshes then have one writer per page, as row strips do.
  * docs/guide/tiled-arrays.md has examples. */
 #ifndef TIDEMARK_TILES_H
 #define TIDEMARK_TILES_H
