@@ -110,6 +110,23 @@ TEST(PageProtection, TrapGuardsAStripInOneMappingWithoutGuardMarkers) {
   }).get();
 }
 
+TEST(PageProtection, WithheldRightsNeverReachTheKernel) {
+  PageTable table;
+  const AddressSpace space(kBaseAddress);
+  PageProtection protection(table, space, PageProtection::get_default_budget());
+  protection.allow_reads(BlockId{0}, kAllPages);
+  protection.withhold_access();
+  protection.allow_writes(BlockId{1}, kAllPages);
+  protection.apply_changes();
+  ASSERT_NO_FATAL_FAILURE(check_access_rights(PageTable{}, space, 2 * kPagesPerBlock));
+  protection.end_withholding();
+  ASSERT_NO_FATAL_FAILURE(check_access_rights(table, space, 2 * kPagesPerBlock));
+  protection.allow_writes(BlockId{1}, kAllPages);
+  protection.apply_changes();
+  EXPECT_EQ(table[BlockId{1}].writable, kAllPages);
+  check_access_rights(table, space, 2 * kPagesPerBlock);
+}
+
 TEST(AddressSpace, OccupiedRangeNamesTheOption) {
   const AddressSpace space(kBaseAddress);
   EXPECT_THAT(

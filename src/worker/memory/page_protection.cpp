@@ -119,7 +119,20 @@ void PageProtection::free_pages(std::span<const PageSet> page_sets) {
   if (hole.size() != 0) space_.free_pages(hole);
 }
 
+void PageProtection::withhold_access() {
+  apply_changes();
+  revoke_all_blocks();
+  is_withholding_ = true;
+}
+
+void PageProtection::end_withholding() {
+  apply_changes();
+  revoke_all_blocks();
+  is_withholding_ = false;
+}
+
 void PageProtection::guard_holes(PageRange range) {
+  if (is_withholding_) return;
   // A pending removal of guards must not undo the new ones.
   apply_changes();
   range.for_each_extent([&](PageRange extent) {
@@ -157,7 +170,8 @@ void PageProtection::install_guards(BlockId block) {
 
 bool PageProtection::collapse_extent(PageRange extent, PageMask BlockState::*access) {
   ProtectionState& first = states_[to_block(extent.begin)];
-  if (first.is_huge_page || table_.find_run(extent.begin, extent, access).end != extent.end) {
+  if (is_withholding_ || first.is_huge_page ||
+      table_.find_run(extent.begin, extent, access).end != extent.end) {
     return false;
   }
   // Backs off from an extent that is split again in every step, and from a kernel that refuses.
@@ -169,6 +183,7 @@ bool PageProtection::collapse_extent(PageRange extent, PageMask BlockState::*acc
 }
 
 void PageProtection::populate_pages(PageRange range) {
+  if (is_withholding_) return;
   range.for_each_block([&](BlockId block, PageMask) {
     const BlockState& state = table_[block];
     const PageMask skipped_pages = is_trapped(block) ? 0 : state.zero & ~state.writable;
@@ -236,7 +251,7 @@ void PageProtection::change_block(BlockId block, const Change& change) {
 
 void PageProtection::apply_run(size_t level) {
   const PageRange run = std::exchange(pending_runs_[level], {});
-  if (run.size() == 0) return;
+  if (run.size() == 0 || is_withholding_) return;
   for (const size_t page : {run.begin, run.end}) {
     if (page % kPagesPerExtent == 0) continue;
     states_[to_block(get_aligned_range(page, kPagesPerExtent).begin)].is_huge_page = false;

@@ -58,6 +58,13 @@ void LiveEngine::restore_interval(const OpenInterval& interval, const RegionMap&
     const Granted grant = acquire_lock(lock_id, signal_blocker, kNoDeadline);
     if (grant.status < 0) throw WorkerError(grant.status, grant.error_message);
   }
+  if (interval.writes.empty()) return;
+  // The program's other threads are running. A fault opens more pages than the one that is restored
+  // next, and only a thread that faults waits for the caller's session lock.
+  {
+    const WorkerLock lock(context_.mutex);
+    context_.protection.withhold_access();
+  }
   for (const OpenInterval::BlockWrites& writes : interval.writes) {
     std::span<const std::byte> records = writes.records;
     auto size = writes.record_sizes.begin();
@@ -67,6 +74,8 @@ void LiveEngine::restore_interval(const OpenInterval& interval, const RegionMap&
       records = records.subspan(*size++);
     });
   }
+  const WorkerLock lock(context_.mutex);
+  context_.protection.end_withholding();
 }
 
 void LiveEngine::restore_write(size_t page, PageRange region, std::span<const std::byte> record) {
