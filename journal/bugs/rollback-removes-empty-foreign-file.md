@@ -11,5 +11,5 @@ Findings: `rollback_removes_foreign_empty_file` and `renamed_link_makes_rollback
 - **A mistake in the first fix,** found by the tester of that fix (a model): the result waited in memory for the next intent. A kill in that step left the name open to any foreign file
   (`rollback_removes_foreign_lock_after_long_step`), and after a restart and a rename the job's own directory was refused (`restart_after_mkdir_refuses_resume`).
 - **Cost.** Two more durable appends for each creation.
-- **Remaining.** A rank that fails inside a creation, and whose successor renames that empty file, can get a refusal (from reading). Without birth times, as on NFS, a foreign empty file that has reused the inode number of the job's removed one is still taken for the job's. It moves to the backup.
+- **Remaining.** A rank that fails inside a creation, and whose successor renames that empty file, can get a refusal (from reading). File systems without birth times have [their own entry](rollback-takes-reused-inode.md).
 - **Tests.** The findings.

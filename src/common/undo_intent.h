@@ -28,10 +28,14 @@ enum class IntentKind : uint8_t {
   creation,
   // Such a call has returned, and has created the file with `identity` unless that is zero.
   creation_result,
+  // A call has removed the last name of the file with `identity`, which has no birth time. Any
+  // program's next file may get that identity, so the earlier intents no longer prove anything.
+  removal_result,
 };
 
 struct UndoIntent {
   IntentKind kind = IntentKind::write;
+  // It is zero in the intents of a rollback.
   uint64_t barrier_count = 0;
   // It is zero if each mount numbers the inodes itself.
   InodeIdentity identity;
@@ -43,8 +47,10 @@ struct UndoIntent {
   // The whole change is durable, and precedes the process's next intent.
   bool is_complete = false;
   UndoRecordId record;
+  // Of the file, if `identity` has no birth time. It leads the reader to the file system.
+  std::string path;
   TIDEMARK_FIELDS(kind, barrier_count, identity, offset, size, checksum, prefix, is_complete,
-                  record)
+                  record, path)
 };
 
 // The job may rename an ancestor of `path`, so only its last name counts.

@@ -53,7 +53,7 @@ class StateReader {
     struct statx status {};
   };
   struct Chunk {
-    InodeIdentity identity;
+    JobFileKey key;
     int64_t offset = 0;
     std::vector<std::byte> bytes;
     uint64_t* checksum = nullptr;
@@ -113,7 +113,8 @@ std::optional<uint64_t> StateReader::find_earlier_checksum(const std::string& pa
   const bool is_unchanged = state.is_change_time_old && earlier.is_change_time_old &&
                             earlier.size == state.size &&
                             state.change_time_ns == earlier.change_time_ns;
-  const JournalView::SavedRanges& ranges = view_.get_saved_ranges(state.identity);
+  const JournalView::SavedRanges& ranges =
+      view_.get_saved_ranges(view_.resolve_key(state.identity, path));
   const bool has_all_records =
       recorded_scope_ == FileScope::all || (recorded_scope_ && state.is_host_local);
   const bool is_changed_elsewhere =
@@ -145,14 +146,15 @@ void StateReader::add_state(const Source& source) {
   state.identity = is_copied ? source.location.identity.value_or(InodeIdentity{})
                              : get_inode_identity(source.status);
   state.is_host_local = is_host_local_path(request.path);
-  const std::optional<int64_t> saved_size = view_.find_saved_size(state.identity);
+  const JobFileKey key = view_.resolve_key(state.identity, request.path);
+  const std::optional<int64_t> saved_size = view_.find_saved_size(key);
   state.size = saved_size.value_or(source.status.stx_size);
   state.is_input = !request.needs_checksums;
   state.is_prefix = request.prefix_size.has_value();
   state.size = std::min(state.size, request.prefix_size.value_or(state.size));
   if (!saved_size) {
     state.change_time_ns =
-        view_.find_change_time_ns(state.identity).value_or(to_nanoseconds(source.status.stx_ctime));
+        view_.find_change_time_ns(key).value_or(to_nanoseconds(source.status.stx_ctime));
     state.is_change_time_old =
         std::chrono::nanoseconds(state.change_time_ns) + kTimestampUncertainty <
         std::chrono::system_clock::now().time_since_epoch();
@@ -171,7 +173,7 @@ void StateReader::add_state(const Source& source) {
       state.checksums[index] = *checksum;
       continue;
     }
-    Chunk chunk{state.identity, static_cast<int64_t>(index) * kFileChunkSize};
+    Chunk chunk{key, static_cast<int64_t>(index) * kFileChunkSize};
     chunk.checksum = &state.checksums[index];
     chunk.bytes.resize(std::min(kFileChunkSize, state.size - chunk.offset));
     // The records have what a truncation has removed.
@@ -201,7 +203,7 @@ void StateReader::finish_chunks() {
   if (chunks_.empty()) return;
   view_.load_records();
   for (Chunk& chunk : std::exchange(chunks_, {})) {
-    view_.restore_bytes(chunk.identity, chunk.offset, chunk.bytes);
+    view_.restore_bytes(chunk.key, chunk.offset, chunk.bytes);
     *chunk.checksum = compute_checksum(chunk.bytes.data(), chunk.bytes.size(), 0);
   }
   chunk_size_sum_ = 0;

@@ -8,6 +8,13 @@ namespace tidemark {
 
 namespace fs = std::filesystem;
 
+JobFileKey JobFileKeyResolver::resolve_key(InodeIdentity identity, const fs::path& path) const {
+  if (identity.inode == 0 || identity.birth_time_ns != 0) return {identity};
+  const auto [device, is_new] = devices_.try_emplace(path.parent_path());
+  if (is_new) device->second = find_ancestor_device(path.native(), ::stat);
+  return {identity, device->second};
+}
+
 std::optional<struct statx> find_present_status(const fs::path& path) {
   revalidate_directory(path.parent_path());
   struct statx status {};

@@ -46,14 +46,14 @@ void JournalView::load_records() {
 
 UndoRecordId JournalView::load_record(const UndoDirectory::Entry& entry) {
   const UndoRecord record = UndoDirectory::read_record(entry);
+  const JobFileKey key = resolve_key(record.identity, record.path);
   if (record.change_time_ns != 0 && entry.barrier_count >= barrier_count_) {
-    auto& first =
-        change_times_.try_emplace(record.identity, entry, record.change_time_ns).first->second;
+    auto& first = change_times_.try_emplace(key, entry, record.change_time_ns).first->second;
     first = std::min(first, {entry, record.change_time_ns});
   }
   if (record.action == UndoAction::restore_bytes) {
-    saved_ranges_[record.identity][entry] = {
-        record.offset, record.offset + std::ssize(record.bytes), record.file_size};
+    saved_ranges_[key][entry] = {record.offset, record.offset + std::ssize(record.bytes),
+                                 record.file_size};
   } else if (changes_name(record) && entry.barrier_count >= barrier_count_) {
     name_records_[record.path][entry] = record;
   }
@@ -103,27 +103,27 @@ JournalView::Location JournalView::locate_file(const std::string& path) const {
   }
 }
 
-const JournalView::SavedRanges& JournalView::get_saved_ranges(InodeIdentity identity) const {
+const JournalView::SavedRanges& JournalView::get_saved_ranges(const JobFileKey& key) const {
   static const SavedRanges kNoRanges;
-  const auto ranges = saved_ranges_.find(identity);
+  const auto ranges = saved_ranges_.find(key);
   return ranges != saved_ranges_.end() ? ranges->second : kNoRanges;
 }
 
-std::optional<int64_t> JournalView::find_saved_size(InodeIdentity identity) const {
-  for (const auto& [entry, range] : get_saved_ranges(identity)) {
+std::optional<int64_t> JournalView::find_saved_size(const JobFileKey& key) const {
+  for (const auto& [entry, range] : get_saved_ranges(key)) {
     if (entry.barrier_count >= barrier_count_) return range.file_size;
   }
   return std::nullopt;
 }
 
-std::optional<int64_t> JournalView::find_change_time_ns(InodeIdentity identity) const {
-  const auto time = change_times_.find(identity);
+std::optional<int64_t> JournalView::find_change_time_ns(const JobFileKey& key) const {
+  const auto time = change_times_.find(key);
   return time != change_times_.end() ? std::optional(time->second.second) : std::nullopt;
 }
 
-void JournalView::restore_bytes(InodeIdentity identity, int64_t offset,
+void JournalView::restore_bytes(const JobFileKey& key, int64_t offset,
                                 std::span<std::byte> bytes) const {
-  const SavedRanges& ranges = get_saved_ranges(identity);
+  const SavedRanges& ranges = get_saved_ranges(key);
   // The earliest record of a byte decides.
   for (auto entry = ranges.rbegin(); entry != ranges.rend(); ++entry) {
     const SavedRange& range = entry->second;

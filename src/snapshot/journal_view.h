@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "snapshot/job_file.h"
 #include "snapshot/undo_directory.h"
 
 namespace tidemark {
@@ -45,14 +46,17 @@ class JournalView {
   // its time does not depend on the number of earlier ones.
   void load_records();
   Location locate_file(const std::string& path) const;
+  JobFileKey resolve_key(InodeIdentity identity, const std::string& path) const {
+    return key_resolver_.resolve_key(identity, path);
+  }
   // Of all loaded records of the file, in ascending order.
-  const SavedRanges& get_saved_ranges(InodeIdentity identity) const;
+  const SavedRanges& get_saved_ranges(const JobFileKey& key) const;
   // Returns nothing if no record since the barrier has changed the file's size or contents.
-  std::optional<int64_t> find_saved_size(InodeIdentity identity) const;
+  std::optional<int64_t> find_saved_size(const JobFileKey& key) const;
   // Returns nothing if no record since the barrier names the file.
-  std::optional<int64_t> find_change_time_ns(InodeIdentity identity) const;
+  std::optional<int64_t> find_change_time_ns(const JobFileKey& key) const;
   // Overwrites `bytes`, which were read at `offset`, with what the records have saved.
-  void restore_bytes(InodeIdentity identity, int64_t offset, std::span<std::byte> bytes) const;
+  void restore_bytes(const JobFileKey& key, int64_t offset, std::span<std::byte> bytes) const;
 
  private:
   // Returns the ID of the rank's preceding record.
@@ -65,9 +69,10 @@ class JournalView {
   std::optional<std::vector<UndoHead>> loaded_heads_;
   // The records since the barrier that change a name, by that name.
   std::map<std::string, std::map<UndoDirectory::Entry, UndoRecord>> name_records_;
-  std::map<InodeIdentity, SavedRanges> saved_ranges_;
+  JobFileKeyResolver key_resolver_;
+  std::map<JobFileKey, SavedRanges> saved_ranges_;
   // Of each file's first record since the barrier.
-  std::map<InodeIdentity, std::pair<UndoDirectory::Entry, int64_t>> change_times_;
+  std::map<JobFileKey, std::pair<UndoDirectory::Entry, int64_t>> change_times_;
 };
 
 }  // namespace tidemark

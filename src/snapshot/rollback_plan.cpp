@@ -87,7 +87,8 @@ class RollbackPlanner {
   size_t step_index_ = 0;
   // The indices of the steps that reverse a rename.
   std::vector<size_t> rename_indices_;
-  std::set<InodeIdentity> changed_files_;
+  JobFileKeyResolver key_resolver_;
+  std::set<JobFileKey> changed_files_;
   // By inode: names of files, each with the index of the first step whose call follows it.
   std::multimap<uint64_t, std::pair<std::string, size_t>> known_names_;
   bool has_names_of_barrier_ = false;
@@ -161,8 +162,9 @@ void RollbackPlanner::check_heads() try {
 
 void RollbackPlanner::collect_file_state(const UndoRecord& record) {
   // A later record may have observed a part of the first change.
-  if (record.action != UndoAction::restore_bytes ||
-      !changed_files_.insert(record.identity).second || record.checksums.empty()) {
+  if ((record.action != UndoAction::restore_bytes && record.checksums.empty()) ||
+      !changed_files_.insert(key_resolver_.resolve_key(record.identity, record.path)).second ||
+      record.checksums.empty()) {
     return;
   }
   std::string path = record.path;
@@ -274,7 +276,8 @@ PlannedFile& RollbackPlanner::require_file(RollbackStep& step, const UndoRecord&
 
 void RollbackPlanner::prove_origin(const UndoRecord& record, const PlannedFile& file) const {
   const auto is_own = [&](InodeIdentity identity) {
-    return evidence_.has_created_file(identity) || evidence_.has_changes(identity);
+    return evidence_.has_created_file(identity, file.present_path) ||
+           evidence_.has_changes(identity, file.present_path);
   };
   if (file.present_path.empty() || !is_identity_stable(record) ||
       evidence_.has_unfinished_creation(file.present_path.native()) ||
@@ -411,6 +414,7 @@ Decision RollbackPlanner::plan_file(RollbackStep& step, const UndoRecord& record
   if (PlannedFile* const file = tree_.find_file(record.path);
       file != nullptr && file->type == type && file->link_target == record.other_path &&
       (type == S_IFLNK || file->has_identity(record.identity))) {
+    if (evidence_.has_removed_file(record.identity, record.path)) prove_origin(record, *file);
     file->identities.push_back(record.identity);
     step.keeps_file = true;
     return Decision::apply;
@@ -419,15 +423,17 @@ Decision RollbackPlanner::plan_file(RollbackStep& step, const UndoRecord& record
   if (record.link_count > 1 && is_identity_stable(record))
     step.link_source = find_other_name(record);
   PlannedFile* file = step.link_source.empty() ? nullptr : tree_.find_file(step.link_source);
-  if (file != nullptr && file->type == type) {
+  if (file != nullptr && file->type == type &&
+      key_resolver_.resolve_key(record.identity, step.link_source) ==
+          key_resolver_.resolve_key(record.identity, record.path)) {
     ++file->link_count;
   } else {
     step.link_source.clear();
     file = &tree_.create_file(type, record.identity);
     file->link_target = record.other_path;
     // The earlier steps remove all names of a file that the job has created.
-    if (record.link_count > 1 && evidence_.has_changes(record.identity) &&
-        !evidence_.has_created_file(record.identity))
+    if (record.link_count > 1 && evidence_.has_changes(record.identity, record.path) &&
+        !evidence_.has_created_file(record.identity, record.path))
       report_damage(fmt::format("the program changed {}, which has another name", record.path));
   }
   tree_.set_entry(record.path, file);

@@ -5,8 +5,6 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "snapshot/job_file.h"
-
 namespace tidemark {
 namespace {
 
@@ -209,12 +207,21 @@ std::optional<UndoIntent> take_intent(Bytes& text) {
   return decode_value<UndoIntent>(encoding);
 }
 
+// Only a barrier orders the intents of different processes. Those of a rollback have no barrier.
+bool precedes_removal(const Change& change, const Change& removal) {
+  if (change.barrier_count == 0 || !is_same_job_file(change.key, removal.key)) return false;
+  return change.writer_index == removal.writer_index ? change.intent_index < removal.intent_index
+                                                     : change.barrier_count < removal.barrier_count;
+}
+
 }  // namespace
 
 WriteEvidence::WriteEvidence(const UndoDirectory& journal, uint64_t barrier_count) {
   size_t writer_index = 0;
   for (const UndoDirectory::Entry& entry : journal.list_entries(kIntentsExtension, barrier_count))
     load_intents(entry.path, writer_index++);
+  discard_removed_changes(changes_);
+  discard_removed_changes(creations_);
 }
 
 void WriteEvidence::load_intents(const std::filesystem::path& path, size_t writer_index) {
@@ -223,22 +230,31 @@ void WriteEvidence::load_intents(const std::filesystem::path& path, size_t write
   // The changes of the file of the preceding intent.
   std::vector<Change>* changes = nullptr;
   std::multiset<uint64_t> creations;
+  size_t intent_count = 0;
+  const auto add_change = [&](ChangeMap& target, UndoIntent& intent) {
+    const int64_t size = intent.size;
+    const JobFileKey key =
+        key_resolver_.resolve_key(intent.identity, std::exchange(intent.path, {}));
+    std::vector<Change>& file_changes = target[key.identity.inode];
+    file_changes.push_back({std::move(intent), writer_index, size, intent_count++, key});
+    return &file_changes;
+  };
   while (std::optional<UndoIntent> intent = take_intent(text)) {
     if (intent->kind == IntentKind::creation) {
       creations.insert(intent->checksum);
     } else if (intent->kind == IntentKind::creation_result) {
       creations.extract(intent->checksum);
-      created_files_.emplace(intent->identity.inode, intent->identity);
+      add_change(creations_, *intent);
+    } else if (intent->kind == IntentKind::removal_result) {
+      add_change(removals_, *intent);
     } else if (intent->kind == IntentKind::cancellation) {
       cancelled_records_.insert(intent->record);
     } else if (intent->kind == IntentKind::failure) {
       if (changes != nullptr) std::exchange(changes, nullptr)->pop_back();
     } else if (intent->kind != IntentKind::result) {
-      changes = &changes_[intent->identity.inode];
       // Without an identity, the change may be that of another file.
       intent->is_complete &= intent->identity.inode != 0;
-      const int64_t size = intent->size;
-      changes->push_back({std::move(*intent), writer_index, size});
+      changes = add_change(changes_, *intent);
     } else if (changes != nullptr) {
       Change& change = std::exchange(changes, nullptr)->back();
       if (change.kind == IntentKind::append) change.kind = IntentKind::write;
@@ -251,22 +267,49 @@ void WriteEvidence::load_intents(const std::filesystem::path& path, size_t write
   unfinished_creations_.insert(creations.begin(), creations.end());
 }
 
-bool WriteEvidence::has_created_file(InodeIdentity identity) const {
-  const auto [begin, end] = created_files_.equal_range(identity.inode);
-  return std::any_of(begin, end,
-                     [&](const auto& file) { return is_same_identity(file.second, identity); });
+void WriteEvidence::discard_removed_changes(ChangeMap& changes) const {
+  for (const auto& [inode, removals] : removals_) {
+    const auto file_changes = changes.find(inode);
+    if (file_changes == changes.end()) continue;
+    // Each process's last removal of a file implies its earlier ones.
+    std::map<std::pair<JobFileKey, size_t>, const Change*> last_removals;
+    for (const Change& removal : removals)
+      last_removals[{removal.key, removal.writer_index}] = &removal;
+    std::erase_if(file_changes->second, [&](const Change& change) {
+      return std::ranges::any_of(last_removals, [&](const auto& removal) {
+        return precedes_removal(change, *removal.second);
+      });
+    });
+  }
+}
+
+bool WriteEvidence::has_changes(InodeIdentity identity, const std::filesystem::path& path) const {
+  return !list_changes(changes_, identity, path).empty();
+}
+
+bool WriteEvidence::has_created_file(InodeIdentity identity,
+                                     const std::filesystem::path& path) const {
+  return !list_changes(creations_, identity, path).empty();
+}
+
+bool WriteEvidence::has_removed_file(InodeIdentity identity,
+                                     const std::filesystem::path& path) const {
+  return !list_changes(removals_, identity, path).empty();
 }
 
 bool WriteEvidence::has_unfinished_creation(std::string_view path) const {
   return unfinished_creations_.contains(compute_creation_checksum(path));
 }
 
-std::vector<const Change*> WriteEvidence::list_changes(InodeIdentity identity) const {
+std::vector<const Change*> WriteEvidence::list_changes(const ChangeMap& changes,
+                                                       InodeIdentity identity,
+                                                       const std::filesystem::path& path) const {
   std::vector<const Change*> result;
-  const auto changes = changes_.find(identity.inode);
-  if (changes == changes_.end()) return result;
-  for (const Change& change : changes->second) {
-    if (is_same_identity(change.identity, identity)) result.push_back(&change);
+  const auto file_changes = changes.find(identity.inode);
+  if (file_changes == changes.end()) return result;
+  const JobFileKey key = key_resolver_.resolve_key(identity, path);
+  for (const Change& change : file_changes->second) {
+    if (is_same_job_file(change.key, key)) result.push_back(&change);
   }
   std::ranges::stable_sort(result, {}, &Change::barrier_count);
   return result;
@@ -275,11 +318,12 @@ std::vector<const Change*> WriteEvidence::list_changes(InodeIdentity identity) c
 RangeSet WriteEvidence::find_written_ranges(const std::filesystem::path& path,
                                             const struct statx& status,
                                             bool is_identity_stable) const {
-  const std::vector<const Change*> changes = list_changes(get_inode_identity(status));
+  const std::vector<const Change*> changes =
+      list_changes(changes_, get_inode_identity(status), path);
   const auto size = static_cast<int64_t>(status.stx_size);
   RangeSet ranges = FileProver(path, size).prove_changes(changes);
   if (!is_identity_stable || changes.empty())
-    ranges.add_ranges(FileProver(path, size).prove_changes(list_changes({})));
+    ranges.add_ranges(FileProver(path, size).prove_changes(list_changes(changes_, {}, path)));
   return ranges;
 }
 

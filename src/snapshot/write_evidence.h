@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/undo_intent.h"
+#include "snapshot/job_file.h"
 #include "snapshot/range_set.h"
 #include "snapshot/undo_directory.h"
 
@@ -19,13 +20,20 @@ class WriteEvidence {
     size_t writer_index = 0;
     // The size that `checksum` covers, which exceeds `size` after a short write.
     int64_t intended_size = 0;
+    // The position among the intents of its process.
+    size_t intent_index = 0;
+    // It replaces `path`.
+    JobFileKey key;
   };
 
   WriteEvidence(const UndoDirectory& journal, uint64_t barrier_count);
 
   bool is_cancelled(UndoRecordId record) const { return cancelled_records_.contains(record); }
-  bool has_changes(InodeIdentity identity) const { return !list_changes(identity).empty(); }
-  bool has_created_file(InodeIdentity identity) const;
+  // These three take any path that the file has had. The first two ignore what the job has done to
+  // a file with that identity before it has removed that.
+  bool has_changes(InodeIdentity identity, const std::filesystem::path& path) const;
+  bool has_created_file(InodeIdentity identity, const std::filesystem::path& path) const;
+  bool has_removed_file(InodeIdentity identity, const std::filesystem::path& path) const;
   // Whether a call that has not returned may have created a file with the last name of `path`.
   bool has_unfinished_creation(std::string_view path) const;
   // Returns the bytes of the regular file at `path` that the job has written. Those are the last
@@ -35,14 +43,19 @@ class WriteEvidence {
                                bool is_identity_stable) const;
 
  private:
-  void load_intents(const std::filesystem::path& path, size_t writer_index);
-  std::vector<const Change*> list_changes(InodeIdentity identity) const;
+  // By their inodes.
+  using ChangeMap = std::map<uint64_t, std::vector<Change>>;
 
-  // By their inodes.
-  std::map<uint64_t, std::vector<Change>> changes_;
+  void load_intents(const std::filesystem::path& path, size_t writer_index);
+  void discard_removed_changes(ChangeMap& changes) const;
+  std::vector<const Change*> list_changes(const ChangeMap& changes, InodeIdentity identity,
+                                          const std::filesystem::path& path) const;
+
+  JobFileKeyResolver key_resolver_;
+  ChangeMap changes_;
+  ChangeMap creations_;
+  ChangeMap removals_;
   std::set<UndoRecordId> cancelled_records_;
-  // By their inodes.
-  std::multimap<uint64_t, InodeIdentity> created_files_;
   // The results of compute_creation_checksum().
   std::set<uint64_t> unfinished_creations_;
 };

@@ -49,7 +49,7 @@ void describe_write(const Call& call, const FileLocation& file, UndoIntent& inte
 std::optional<UndoIntent> describe_intent(const Call& call, int descriptor) {
   const FileLocation file = locate_file(descriptor);
   if (!needs_intents(descriptor, file)) return std::nullopt;
-  UndoIntent intent{.identity = get_stable_identity(file)};
+  UndoIntent intent{.identity = get_stable_identity(file), .path = file.path};
   if (call.effect == Effect::write) {
     if (call.get_buffer_size() == 0) return std::nullopt;
     describe_write(call, file, intent);
@@ -87,13 +87,18 @@ UndoIntent describe_result(const UndoIntent& intent, const Call& call, long resu
 std::optional<UndoIntent> describe_empty_file(int descriptor) {
   const FileLocation file = locate_file(descriptor);
   if (!needs_intents(descriptor, file)) return std::nullopt;
-  return UndoIntent{
-      .kind = IntentKind::truncation, .identity = get_stable_identity(file), .is_complete = true};
+  return UndoIntent{.kind = IntentKind::truncation,
+                    .identity = get_stable_identity(file),
+                    .is_complete = true,
+                    .path = file.path};
 }
 
 UndoIntent describe_unchecked_file(int descriptor) {
   const FileLocation file = locate_file(descriptor);
-  return {.kind = IntentKind::unchecked, .identity = get_stable_identity(file), .size = file.size};
+  return {.kind = IntentKind::unchecked,
+          .identity = get_stable_identity(file),
+          .size = file.size,
+          .path = file.path};
 }
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/renamed_nfs_files.h"
 #include "restart/files/undo_writer.h"
 #include "restart/system/proc_files.h"
@@ -45,6 +46,19 @@ std::map<std::string, std::string> read_extended_attributes(const std::string& p
     if (size >= 0) attributes[name] = value.substr(0, size);
   }
   return attributes;
+}
+
+long compute_file_checksums(int descriptor, UndoRecord& record) {
+  std::vector<uint64_t> checksums;
+  std::vector<std::byte> bytes;
+  for (int64_t offset = 0; offset < record.file_size; offset += kFileChunkSize) {
+    const long result =
+        read_bytes(descriptor, offset, std::min(kFileChunkSize, record.file_size - offset), bytes);
+    if (result < 0) return result == -EACCES ? 0 : result;
+    checksums.push_back(compute_checksum(bytes.data(), bytes.size(), 0));
+  }
+  record.checksums = std::move(checksums);
+  return 0;
 }
 
 std::vector<uint64_t> compute_name_checksums(const std::string& path) {

@@ -24,6 +24,9 @@ FileKey read_file_key(const std::string& path);
 bool is_empty_directory(const std::string& path);
 // Omits those that cannot be read.
 std::map<std::string, std::string> read_extended_attributes(const std::string& path);
+// Sets `record.checksums` for the first `record.file_size` bytes, unless the file is unreadable.
+// Returns 0 or a negated error number.
+long compute_file_checksums(int descriptor, UndoRecord& record);
 // Returns UndoRecord::name_checksums for the directory at `path`.
 std::vector<uint64_t> compute_name_checksums(const std::string& path);
 

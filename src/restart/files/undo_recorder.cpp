@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "restart/descriptors/file_location.h"
+#include "restart/descriptors/file_locks.h"
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/written_paths.h"
 #include "restart/files/kept_directories.h"
@@ -114,6 +115,7 @@ std::optional<FixedMessage> UndoRecorder::record_call(UndoPosition position, con
   is_creating_file_ = false;
   created_path_.clear();
   intent_.reset();
+  removal_result_.reset();
   call_records_.clear();
   call_files_.clear();
   call_entry_.reset();
@@ -144,6 +146,8 @@ void UndoRecorder::finish_call(const Call& call, long result, bool is_synced) {
     announce_creation(resolve_call_path(call));
   if (!created_path_.empty()) finish_creation(call, result);
   if (result < 0) return cancel_records();
+  if (removal_result_)
+    write_intent(*removal_result_, Handle(get_parent(removal_result_->path), O_PATH).get());
   if (!is_creating_file_ && (call.get_open_flags() & O_TRUNC) == 0) return;
   const auto descriptor = static_cast<int>(result);
   const std::optional<UndoIntent> intent = describe_empty_file(descriptor);
@@ -152,7 +156,8 @@ void UndoRecorder::finish_call(const Call& call, long result, bool is_synced) {
   if (!is_creating_file_) return;
   const FileKey key = read_file_key(descriptor);
   files_[key] = {.is_new = true};
-  if (intent->identity.inode != 0) writer_.add_created_mark(key.identity, position_.barrier_count);
+  if (intent->identity.inode != 0)
+    writer_.add_created_mark(key, intent->path, position_.barrier_count);
 }
 
 void UndoRecorder::announce_creation(const std::string& path) {
@@ -165,7 +170,8 @@ void UndoRecorder::announce_creation(const std::string& path) {
 
 void UndoRecorder::finish_creation(const Call& call, long result) {
   UndoIntent intent{.kind = IntentKind::creation_result,
-                    .checksum = compute_creation_checksum(created_path_)};
+                    .checksum = compute_creation_checksum(created_path_),
+                    .path = created_path_};
   if (result >= 0) {
     intent.identity = get_inode_identity(
         call.effect == Effect::open ? read_status(get_descriptor_link(static_cast<int>(result)), 0)
@@ -175,6 +181,15 @@ void UndoRecorder::finish_creation(const Call& call, long result) {
   }
   // The name identifies the file only until a rename, and also fits another program's file.
   write_intent(intent, Handle(get_parent(created_path_), O_PATH).get());
+}
+
+void UndoRecorder::prepare_removal_result(const std::string& path) {
+  const struct statx status = read_status(path, AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC);
+  const InodeIdentity identity = get_inode_identity(status);
+  if (identity.birth_time_ns == 0 && !is_exempt_path(path) &&
+      (S_ISDIR(status.stx_mode) || (S_ISREG(status.stx_mode) && status.stx_nlink == 1))) {
+    removal_result_ = {.kind = IntentKind::removal_result, .identity = identity, .path = path};
+  }
 }
 
 void UndoRecorder::cancel_records() {
@@ -279,6 +294,7 @@ void UndoRecorder::record_removal(const Call& call) {
   const std::string target = resolve_rename_target(call);
   const std::optional<struct stat> status = find_status(path);
   if (!status) return;
+  if (target != path) prepare_removal_result(target.empty() ? path : target);
   // The next job has another scratch directory, so a file that moves there is removed.
   if (target.empty() || (is_exempt_path(target) && !S_ISDIR(status->st_mode)))
     return save_entry(path);
@@ -287,7 +303,7 @@ void UndoRecorder::record_removal(const Call& call) {
   if (is_new_file(path, *status)) return;
   UndoRecord record{UndoAction::reverse_rename, path, target};
   if (S_ISDIR(status->st_mode)) record.name_checksums = compute_name_checksums(path);
-  append_record(std::move(record));
+  append_checked_record(std::move(record));
   entries_.erase({read_file_key(get_parent(path)), path});
 }
 
@@ -302,14 +318,14 @@ void UndoRecorder::record_attribute(const Call& call) {
     return;
   if (number == SYS_chmod || number == SYS_fchmod || number == SYS_fchmodat ||
       number == kChangeModeAt2) {
-    return append_record({UndoAction::restore_mode, path});
+    return append_checked_record({UndoAction::restore_mode, path});
   }
   if (number == SYS_utime || number == SYS_utimes || number == SYS_futimesat ||
       number == SYS_utimensat) {
     const FileKey key = read_file_key(path);
     if (!timed_files_.insert(key).second) return;
     call_files_.push_back(key);
-    return append_record({UndoAction::restore_time, path});
+    return append_checked_record({UndoAction::restore_time, path});
   }
   failure_ = FixedMessage("the program called {} on {}", call.name, path);
 }
@@ -346,7 +362,9 @@ void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
   end = std::min({end, file.size, status.st_size});
   if (is_first && end - begin < status.st_size && status.st_size != 0 &&
       is_unchanged_since_start(status)) {
-    save_checksums(descriptor, status.st_size);
+    UndoRecord record{.path = find_path(descriptor), .file_size = status.st_size};
+    if (!record.path.empty()) check_result(compute_file_checksums(descriptor, record), record.path);
+    if (!record.checksums.empty()) append_record(std::move(record));
   }
   if (begin >= end) {
     if (is_first) save_bytes(descriptor, 0, 0, status.st_size);
@@ -364,16 +382,14 @@ void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
   file.ranges[begin] = std::max(offset, end);
 }
 
-void UndoRecorder::save_checksums(int descriptor, int64_t file_size) {
-  UndoRecord record{.path = find_path(descriptor), .file_size = file_size};
-  if (record.path.empty()) return;
-  for (int64_t offset = 0; offset < file_size; offset += kFileChunkSize) {
-    std::vector<std::byte> bytes;
-    const long result =
-        read_bytes(descriptor, offset, std::min(kFileChunkSize, file_size - offset), bytes);
-    if (result == -EACCES) return;
-    check_result(result, record.path);
-    record.checksums.push_back(compute_checksum(bytes.data(), bytes.size(), 0));
+void UndoRecorder::append_checked_record(UndoRecord record) {
+  const Handle file(record.path, O_PATH | O_NOFOLLOW);
+  const struct stat status = get_descriptor_status(file.get()).status;
+  // Reading it would release the process's record locks on it for a moment.
+  if (S_ISREG(status.st_mode) && is_unchanged_since_start(status) &&
+      !has_process_lock(file.get())) {
+    record.file_size = status.st_size;
+    check_result(compute_file_checksums(file.get(), record), record.path);
   }
   append_record(std::move(record));
 }
@@ -436,7 +452,7 @@ bool UndoRecorder::is_new_file(const std::string& path, const struct stat& statu
   const FileKey key = read_file_key(path);
   const auto file = files_.find(key);
   if (file != files_.end() && file->second.is_new) return true;
-  return writer_.find_created_mark(key.identity) >= first_barrier_count_;
+  return writer_.find_created_mark(key) >= first_barrier_count_;
 }
 
 void UndoRecorder::append_record(UndoRecord record) {

@@ -55,13 +55,16 @@ class UndoRecorder {
   // An empty file or directory has no bytes that show it to be the job's.
   void announce_creation(const std::string& path);
   void finish_creation(const Call& call, long result);
+  // Precedes a call that removes or replaces the name `path`.
+  void prepare_removal_result(const std::string& path);
   // Lets the next change of the failed call's files have its own records.
   void cancel_records();
   // Returns an empty string if the file needs no record, or has an unknown name.
   std::string find_path(int descriptor);
   // Saves the file's size, and those of its bytes from `begin` to `end` that have no record.
   void save_range(int descriptor, int64_t begin, int64_t end);
-  void save_checksums(int descriptor, int64_t file_size);
+  // Appends `record` with the checksums of its file, if that precedes the job and is unchanged.
+  void append_checked_record(UndoRecord record);
   void save_suffix(const std::string& path, int64_t offset);
   void save_bytes(int descriptor, int64_t begin, int64_t end, int64_t file_size);
   // Precedes the creation, removal or replacement of `path`.
@@ -92,6 +95,7 @@ class UndoRecorder {
   bool is_creating_file_ = false;
   std::string created_path_;
   std::optional<UndoIntent> intent_;
+  std::optional<UndoIntent> removal_result_;
   std::vector<UndoRecordId> call_records_;
   // The keys that it has added or changed in `files_` or `timed_files_`, and in `entries_`.
   std::vector<FileKey> call_files_;

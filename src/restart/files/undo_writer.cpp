@@ -149,21 +149,31 @@ std::string UndoWriter::get_created_mark_path(InodeIdentity identity) const {
                      identity.birth_time_ns);
 }
 
-void UndoWriter::add_created_mark(InodeIdentity identity, uint64_t barrier_count) const {
-  const std::string path = get_created_mark_path(identity);
-  const std::string target = std::to_string(barrier_count);
+void UndoWriter::add_created_mark(const FileKey& key, const std::string& file_path,
+                                  uint64_t barrier_count) const {
+  const std::string path = get_created_mark_path(key.identity);
+  const std::string target =
+      std::to_string(barrier_count) + (key.identity.birth_time_ns == 0 ? file_path : "");
   if (call_kernel(SYS_symlink, target.c_str(), path.c_str()) != -ENOENT) return;
   call_kernel(SYS_mkdir, path.substr(0, path.rfind('/')).c_str(), S_IRWXU);
   call_kernel(SYS_symlink, target.c_str(), path.c_str());
 }
 
-std::optional<uint64_t> UndoWriter::find_created_mark(InodeIdentity identity) const {
-  const std::string path = get_created_mark_path(identity);
+std::optional<uint64_t> UndoWriter::find_created_mark(const FileKey& key) const {
+  const std::string path = get_created_mark_path(key.identity);
   revalidate_inode(AT_FDCWD, path.substr(0, path.rfind('/')).c_str());
-  std::array<char, 24> target{};
+  std::string target(PATH_MAX, '\0');
   const long size = call_kernel(SYS_readlink, path.c_str(), target.data(), target.size());
   if (size <= 0) return std::nullopt;
-  return parse_integer<uint64_t>({target.data(), static_cast<size_t>(size)});
+  target.resize(size);
+  const size_t path_offset = std::min(target.find('/'), target.size());
+  const auto read_status = [](const char* directory, struct stat* status) {
+    return call_kernel(SYS_stat, directory, status);
+  };
+  // The mark may be that of a file with the same inode number on another file system.
+  const uint64_t device = find_ancestor_device(target.substr(path_offset), read_status);
+  if (device != 0 && device != key.device) return std::nullopt;
+  return parse_integer<uint64_t>({target.data(), path_offset});
 }
 
 void UndoWriter::remove_created_mark(InodeIdentity identity) const {
@@ -193,6 +203,7 @@ void UndoWriter::add_intent(UndoIntent intent, uint64_t barrier_count) {
         fmt::format("{}/{}-{}{}", directory_, barrier_count, generate_id(), kIntentsExtension);
   }
   intent.barrier_count = barrier_count;
+  if (intent.identity.inode == 0 || intent.identity.birth_time_ns != 0) intent.path.clear();
   pending_intents_ += encode_intent(intent);
 }
 

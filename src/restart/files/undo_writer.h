@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/undo_intent.h"
+#include "restart/files/undo_metadata.h"
 
 namespace tidemark {
 
@@ -35,8 +36,9 @@ class UndoWriter {
   // Follows the beginning of a snapshot, whose rollback reads only the later files of intents.
   void close_intents();
   // These three concern the mark of a created file, which need not be durable.
-  void add_created_mark(InodeIdentity identity, uint64_t barrier_count) const;
-  std::optional<uint64_t> find_created_mark(InodeIdentity identity) const;
+  void add_created_mark(const FileKey& key, const std::string& file_path,
+                        uint64_t barrier_count) const;
+  std::optional<uint64_t> find_created_mark(const FileKey& key) const;
   void remove_created_mark(InodeIdentity identity) const;
   bool has_used_paths() const;
   // After an error, the rank has no file of used paths, so that no snapshot trusts an incomplete
