@@ -116,8 +116,7 @@ bool try_lock(const FileLock& lock) {
 // HDF5 takes such a lock for each file that it opens. Restarted ranks run without those locks, but
 // a restored process has read HDF5_USE_FILE_LOCKING already.
 bool is_hdf5_lock(const FileLock& lock) {
-  // Reading could release the process's record locks.
-  if (lock.kind != FileLock::Kind::whole_file || has_process_lock(lock.descriptor)) return false;
+  if (lock.kind != FileLock::Kind::whole_file) return false;
   std::vector<std::byte> bytes;
   for (int64_t offset = 0;
        read_bytes(lock.descriptor, offset, kHdf5Signature.size(), bytes) == 0 && !bytes.empty();
@@ -166,6 +165,7 @@ const std::vector<FileLock>& read_file_locks(int descriptor) {
       lock.inode = inode;
       locks.push_back(lock);
       // The lock may precede the call filter.
+      if (lock.kind == FileLock::Kind::process_range) has_taken_record_lock = true;
       if (descriptor < 0) record_held_lock(other, lock.is_exclusive);
     });
   }

@@ -8,9 +8,10 @@
 #include <cstring>
 #include <vector>
 
+#include "restart/descriptors/descriptor_helper.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_location.h"
-#include "restart/descriptors/file_locks.h"
+#include "restart/descriptors/lock_uses.h"
 #include "restart/log/call.h"
 #include "restart/log/log_state.h"
 
@@ -81,21 +82,26 @@ bool is_readable(int descriptor) {
 long read_bytes(int descriptor, int64_t offset, size_t max_size, ByteVector& bytes) {
   bytes.resize(std::clamp<int64_t>(get_file_size(descriptor) - offset, 0, max_size));
   if (bytes.empty()) return 0;
-  const long reader =
-      is_readable(descriptor) ? descriptor : open_new_description(descriptor, O_RDONLY | O_CLOEXEC);
-  if (reader < 0) return reader;
   size_t size = 0;
-  long result = 1;
-  while (size < bytes.size() && result > 0) {
-    result = call_kernel(SYS_pread64, reader, &bytes[size], bytes.size() - size, offset + size);
-    size += std::max(result, 0L);
-  }
-  bytes.resize(size);
-  if (reader != descriptor) {
+  const auto read_from = [&](long reader) {
+    long result = 1;
+    while (size < bytes.size() && result > 0) {
+      result = call_kernel(SYS_pread64, reader, &bytes[size], bytes.size() - size, offset + size);
+      size += std::max(result, 0L);
+    }
+    return std::min(result, 0L);
+  };
+  const auto reopen_and_read = [&] {
+    const long reader = open_new_description(descriptor, O_RDONLY | O_CLOEXEC);
+    const long result = reader < 0 ? reader : read_from(reader);
     call_kernel(SYS_close, reader);
-    if (has_process_lock(descriptor)) restore_file_locks(get_file_locks());
-  }
-  return std::min(result, 0L);
+    return result;
+  };
+  const long result = is_readable(descriptor) ? read_from(descriptor)
+                      : has_taken_record_lock ? run_with_copied_descriptors(reopen_and_read)
+                                              : reopen_and_read();
+  bytes.resize(size);
+  return result;
 }
 
 long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset,

@@ -13,8 +13,7 @@ namespace tidemark {
 
 // Whether pread() accepts the descriptor, with any buffer.
 bool is_readable(int descriptor);
-// Reads up to `max_size` bytes, also unless is_readable(). The process's record locks on the file
-// are then released for a moment.
+// Reads up to `max_size` bytes, also unless is_readable(). The process keeps its record locks.
 long read_bytes(int descriptor, int64_t offset, size_t max_size, std::vector<std::byte>& bytes);
 
 // Ignores O_APPEND. A negative `offset` writes at the descriptor's offset, as for a pipe. Returns

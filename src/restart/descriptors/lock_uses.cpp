@@ -74,6 +74,7 @@ void set_lock_use_table(PathUseTable* table, Rank rank) {
 
 void record_lock_call(const Call& call) {
   const int type = get_lock_type(call);
+  if (call.number != SYS_flock) has_taken_record_lock = true;
   if (type != F_UNLCK) record_held_lock(call.get_descriptor(), type == F_WRLCK);
 }
 

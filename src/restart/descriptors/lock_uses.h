@@ -4,10 +4,16 @@
 // the node has no room for a use.
 #pragma once
 
+#include <atomic>
+
 #include "common/path_use_table.h"
 #include "restart/log/call.h"
 
 namespace tidemark {
+
+// Whether any thread has ever called fcntl() for a lock. The table of held locks lacks those of
+// other threads, and of calls without a log.
+inline constinit std::atomic<bool> has_taken_record_lock = false;
 
 // Nothing is recorded while `table` is null.
 void set_lock_use_table(PathUseTable* table, Rank rank);

@@ -252,7 +252,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
     check_subprocess_paths();
     if (registers[REG_RAX] >= 0) {
       track_written_path(call);
-      track_snapshot_paths(call);
+      track_snapshot_paths(call, registers[REG_RAX]);
       track_host_dependency(call);
       record_library_identity(call);
       if (call.number == SYS_uname && log_state.is_restored)

@@ -275,8 +275,8 @@ void finish_undoable_call(uint64_t number, const Call& call, long result, bool i
   undo_journal->finish_call(number, call, result, is_synced);
 }
 
-void track_snapshot_paths(const Call& call) {
-  if (undo_journal != nullptr) track_used_paths(call);
+void track_snapshot_paths(const Call& call, long result) {
+  if (undo_journal != nullptr) track_used_paths(call, result);
   if (call.effect != Effect::close || !is_recorded_thread || !has_undo_journal() ||
       is_inside_journal || is_inside_library_heap())
     return;

@@ -17,7 +17,7 @@ void finish_undoable_call(uint64_t number, const Call& call, long result, bool i
 // so this one must not wait for their files or file locks before its own.
 void cut_snapshot_before_call(const Call& call);
 // Follows a successful call, live or replayed, on any thread.
-void track_snapshot_paths(const Call& call);
+void track_snapshot_paths(const Call& call, long result);
 
 // The log has ended, and the process takes no further checkpoint. No image can then have a part of
 // an output of another thread or of a signal handler, so those get records too. Both functions are

@@ -8,7 +8,6 @@
 #include <cstring>
 
 #include "restart/descriptors/file_location.h"
-#include "restart/descriptors/file_locks.h"
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/written_paths.h"
 #include "restart/files/kept_directories.h"
@@ -385,9 +384,7 @@ void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
 void UndoRecorder::append_checked_record(UndoRecord record) {
   const Handle file(record.path, O_PATH | O_NOFOLLOW);
   const struct stat status = get_descriptor_status(file.get()).status;
-  // Reading it would release the process's record locks on it for a moment.
-  if (S_ISREG(status.st_mode) && is_unchanged_since_start(status) &&
-      !has_process_lock(file.get())) {
+  if (S_ISREG(status.st_mode) && is_unchanged_since_start(status)) {
     record.file_size = status.st_size;
     check_result(compute_file_checksums(file.get(), record), record.path);
   }

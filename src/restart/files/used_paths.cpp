@@ -11,6 +11,7 @@
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/descriptors/written_paths.h"
+#include "restart/files/path_changes.h"
 #include "restart/log/path_lock.h"
 #include "restart/paths/path_arguments.h"
 #include "restart/system/library_heap.h"
@@ -42,11 +43,35 @@ const char* get_path_text(const PathArgument& argument) {
   return argument.address == 0 ? "" : reinterpret_cast<const char*>(argument.address);
 }
 
-void remove_used_path(const PathArgument& argument) {
+void remove_used_path(const Call& call, const PathArgument& argument) {
   access_used_paths([&](UsedPaths& paths) {
-    const std::string path = to_absolute_path(argument.directory, get_path_text(argument));
-    paths.uses.erase(path);
-    paths.new_paths.erase(path);
+    for (const std::string& path :
+         {to_absolute_path(argument.directory, get_path_text(argument)), resolve_call_path(call)}) {
+      paths.uses.erase(path);
+      paths.new_paths.erase(path);
+    }
+  });
+}
+
+// Returns false for an exempt path.
+bool insert_path(UsedPaths& paths, const std::string& path, FileUse use) {
+  if (is_exempt_path(path)) return false;
+  if (FileUse& known_use = paths.uses[path]; known_use < use) {
+    known_use = use;
+    paths.new_paths.insert(path);
+  }
+  return true;
+}
+
+// `resolve_name` returns the path without symbolic links.
+template <class Resolver>
+void add_both_names(int directory, const char* path, FileUse use, Resolver resolve_name) {
+  access_used_paths([&](UsedPaths& paths) {
+    if (!insert_path(paths, to_absolute_path(directory, path), use)) return;
+    // A pipe or an unlinked file has no name to compare.
+    const std::string name = resolve_name();
+    if (name.starts_with('/') && !name.ends_with(" (deleted)") && !is_unlinked_nfs_path(name))
+      insert_path(paths, name, use);
   });
 }
 
@@ -65,13 +90,9 @@ bool is_exempt_path(const std::string& path) {
 
 void add_used_path(int directory, const char* path, FileUse use) {
   access_used_paths([&](UsedPaths& paths) {
-    const std::string absolute_path =
-        *path == '\0' ? read_descriptor_path(directory) : to_absolute_path(directory, path);
-    if (is_exempt_path(absolute_path)) return;
-    FileUse& known_use = paths.uses[absolute_path];
-    if (known_use >= use) return;
-    known_use = use;
-    paths.new_paths.insert(absolute_path);
+    insert_path(paths,
+                *path == '\0' ? read_descriptor_path(directory) : to_absolute_path(directory, path),
+                use);
   });
 }
 
@@ -85,20 +106,28 @@ void add_open_files() {
   }
 }
 
-void track_used_paths(const Call& call) {
+void track_used_paths(const Call& call, long result) {
   if (call.number == SYS_openat) {
     const int flags = call.get_open_flags();
     if ((flags & (O_DIRECTORY | O_PATH)) != 0) return;
-    return add_used_path(call.get_directory(), call.get_path(),
-                         is_modifying_open(flags) ? FileUse::output : FileUse::input);
+    return add_both_names(call.get_directory(), call.get_path(),
+                          is_modifying_open(flags) ? FileUse::output : FileUse::input,
+                          [&] { return read_descriptor_path(static_cast<int>(result)); });
   }
-  if (call.number == SYS_truncate) return add_used_path(AT_FDCWD, call.get_path(), FileUse::output);
+  if (call.number == SYS_truncate) {
+    return add_both_names(AT_FDCWD, call.get_path(), FileUse::output,
+                          [&] { return resolve_directory(AT_FDCWD, call.get_path()); });
+  }
   if (call.effect != Effect::create_path && call.effect != Effect::remove_path) return;
   const PathArguments arguments(call.number, call.arguments);
   const std::span<const PathArgument> paths = arguments.get_paths();
-  if (call.effect == Effect::remove_path && !paths.empty()) remove_used_path(paths.front());
+  if (call.effect == Effect::remove_path && !paths.empty()) remove_used_path(call, paths.front());
   // The second path is the new name from a rename or a link.
-  if (paths.size() == 2) add_used_path(paths[1].directory, get_path_text(paths[1]), FileUse::tree);
+  if (paths.size() != 2) return;
+  add_both_names(paths[1].directory, get_path_text(paths[1]), FileUse::tree, [&] {
+    return call.effect == Effect::remove_path ? resolve_rename_target(call)
+                                              : resolve_call_path(call);
+  });
 }
 
 std::string take_used_paths(bool includes_all) {

@@ -16,8 +16,9 @@ bool is_exempt_path(const std::string& path);
 void add_used_path(int directory, const char* path, FileUse use);
 // Adds the files that the program has open.
 void add_open_files();
-// Follows a successful call, live or replayed.
-void track_used_paths(const Call& call);
+// Follows a successful call, live or replayed. It adds the program's name of a file, for its
+// symbolic links, and the file's own, because the program may redirect or remove those.
+void track_used_paths(const Call& call, long result);
 
 // Returns entries for the journal's file of used paths: those that no earlier call has returned,
 // or all.

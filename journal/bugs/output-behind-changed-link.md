@@ -1,0 +1,10 @@
+# A snapshot omitted a file behind a link that the job had redirected
+
+Finding: `output_behind_changed_link_is_unchecked`, by the tester of the operator's tools (a model).
+
+- **Symptom.** The job wrote `latest/frame` and redirected `latest` in each step. An earlier frame was removed while the job was stopped, and the resume had a wrong total with status 0.
+- **Cause.** A rank listed the name that the program had passed, and the snapshot resolved its links as they were then.
+- **Fix.** An open, a truncation, a rename and a link also list the file's own path, and a removal deletes both.
+- **Rejected.** Listing the source of a link, which may be another program's name.
+- **Cost.** With `--snapshot-directory`, one `readlink` for each open, and about four calls for each of the others.
+- **Test.** The finding.
