@@ -1,5 +1,6 @@
 #include "common/file_systems.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 
 #include <algorithm>
@@ -39,6 +40,8 @@ bool is_shared_file_system(long type) {
   return std::ranges::count(kSharedFileSystems, static_cast<uint32_t>(type),
                             &SharedFileSystem::type) != 0;
 }
+
+int get_cache_bypass_flag(long type) { return type == NFS_SUPER_MAGIC ? O_DIRECT : 0; }
 
 bool is_shared_file_system(std::string_view name) {
   return std::ranges::count(kLocalFuseNames, name) == 0 &&

@@ -166,6 +166,7 @@ void StateReader::add_state(const Source& source) {
                          O_RDONLY | O_CLOEXEC));
   if (!is_copied && file.get() < 0 && errno == EACCES) return;
   if (!is_copied) check_system_call(file.get(), request.path);
+  bypass_page_cache(file);
   state.checksums.resize((state.size + kFileChunkSize - 1) / kFileChunkSize);
   for (size_t index = 0; index < state.checksums.size(); ++index) {
     if (const std::optional<uint64_t> checksum =

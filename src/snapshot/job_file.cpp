@@ -1,12 +1,32 @@
 #include "snapshot/job_file.h"
 
 #include <fcntl.h>
+#include <sys/statfs.h>
 
+#include "common/file_systems.h"
 #include "common/files.h"
 
 namespace tidemark {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+FileDescriptor open_as_owner(const fs::path& path, int flags) {
+  flags |= O_NOFOLLOW | O_CLOEXEC;
+  const int descriptor = ::open(path.c_str(), flags);
+  if (descriptor >= 0 || errno != EACCES)
+    return FileDescriptor(check_system_call(descriptor, path));
+  const fs::perms permissions = fs::status(path).permissions();
+  fs::permissions(path, permissions | fs::perms::owner_read | fs::perms::owner_write);
+  FileDescriptor file(::open(path.c_str(), flags));
+  const int error = errno;
+  fs::permissions(path, permissions);
+  if (file.get() < 0) throw std::system_error(error, std::generic_category(), path);
+  return file;
+}
+
+}  // namespace
 
 JobFileKey JobFileKeyResolver::resolve_key(InodeIdentity identity, const fs::path& path) const {
   if (identity.inode == 0 || identity.birth_time_ns != 0) return {identity};
@@ -25,17 +45,16 @@ std::optional<struct statx> find_present_status(const fs::path& path) {
   return status;
 }
 
+void bypass_page_cache(const FileDescriptor& file) {
+  struct statfs file_system {};
+  ::fstatfs(file.get(), &file_system);
+  if (const int flag = get_cache_bypass_flag(file_system.f_type))
+    ::fcntl(file.get(), F_SETFL, flag);
+}
+
 FileDescriptor open_job_file(const fs::path& path, int flags) {
-  flags |= O_NOFOLLOW | O_CLOEXEC;
-  const int descriptor = ::open(path.c_str(), flags);
-  if (descriptor >= 0 || errno != EACCES)
-    return FileDescriptor(check_system_call(descriptor, path));
-  const fs::perms permissions = fs::status(path).permissions();
-  fs::permissions(path, permissions | fs::perms::owner_read | fs::perms::owner_write);
-  FileDescriptor file(::open(path.c_str(), flags));
-  const int error = errno;
-  fs::permissions(path, permissions);
-  if (file.get() < 0) throw std::system_error(error, std::generic_category(), path);
+  FileDescriptor file = open_as_owner(path, flags);
+  bypass_page_cache(file);
   return file;
 }
 

@@ -46,6 +46,9 @@ class JobFileKeyResolver {
 // path.
 std::optional<struct statx> find_present_status(const std::filesystem::path& path);
 
+// See get_cache_bypass_flag(). It ignores a directory or an invalid descriptor.
+void bypass_page_cache(const FileDescriptor& file);
+
 // Also if the mode denies the owner that access, as it may for a file that was open before chmod().
 FileDescriptor open_job_file(const std::filesystem::path& path, int flags);
 

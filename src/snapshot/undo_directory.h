@@ -35,6 +35,10 @@ class UndoDirectory {
 
   const std::filesystem::path& get_snapshot_directory() const { return snapshot_directory_; }
   const std::filesystem::path& get_path() const { return path_; }
+  // The journal of this lineage in another snapshot directory.
+  UndoDirectory get_journal_in(const std::filesystem::path& snapshot_directory) const {
+    return {snapshot_directory, std::stoull(path_.filename(), nullptr, 16)};
+  }
   // Creates the journal durably and privately, unless it exists.
   void create_directory() const;
   // The files with `extension` from `first_barrier_count` on, in ascending order.

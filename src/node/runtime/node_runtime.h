@@ -128,7 +128,7 @@ class NodeRuntime final : private NodeHost {
   asio::io_context io_context_{1};
   SharedPageStore store_;
   const std::shared_ptr<JournalOwnership> journal_ownership_ =
-      std::make_shared<JournalOwnership>(options_, store_.get_node_state().lease_deadline);
+      std::make_shared<JournalOwnership>(options_, store_.get_node_state());
   // It releases the locks after the end of `workers_`, even if a hung disk thread has a reference.
   const std::unique_ptr<JournalOwnership, void (*)(JournalOwnership*)> journal_release_{
       journal_ownership_.get(), [](JournalOwnership* ownership) { ownership->release_locks(); }};

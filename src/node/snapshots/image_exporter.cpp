@@ -178,13 +178,14 @@ void ImageExporter::write_image(Rank rank, const Source& source) {
   disk_thread_.post_task_with_continuation(
       [this, rank, image = source.image, files = source.files, runtime = runtime_,
        ownership = ownership_, directory = options_.snapshots.directory,
-       barrier_count = snapshot_->barrier_count,
+       journal = snapshot_->journal, barrier_count = snapshot_->barrier_count,
        weak_snapshot = std::weak_ptr(snapshot_)]() mutable -> DiskThread::Continuation {
         if (weak_snapshot.expired()) return {};
         ImageSet images;
         std::string error;
         try {
           if (files->error.empty()) {
+            ownership->abandon_moved_journal(journal, barrier_count);
             // No manifest with this image can precede the lock.
             ownership->lock_journal(directory);
             images.build_id = runtime->store_files(directory);

@@ -1,5 +1,6 @@
 #include "node/snapshots/journal_ownership.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -11,13 +12,16 @@ namespace tidemark {
 
 using namespace std::chrono_literals;
 
-JournalOwnership::JournalOwnership(const NodeOptions& options,
-                                   std::atomic<BootClock::time_point>& worker_deadline)
+JournalOwnership::JournalOwnership(const NodeOptions& options, SharedNodeState& node_state)
     : lease_length_(
           std::max(DirectoryLock::kMinLeaseLength, options.failure_timeout.value_or(0ms))),
       start_timeout_(options.start_timeout),
       unavailable_timeout_(options.unavailable_timeout),
-      worker_deadline_(&worker_deadline) {}
+      journal_directory_(options.snapshots.get_journal_directory()),
+      held_directory_(check_system_call(::open("/dev/null", O_PATH | O_CLOEXEC), "/dev/null")),
+      node_state_(&node_state) {
+  node_state.snapshot_directory_descriptor = held_directory_.get();
+}
 
 void JournalOwnership::set_membership_deadline(BootClock::time_point deadline) {
   {
@@ -42,7 +46,10 @@ void JournalOwnership::lock_journal(const std::filesystem::path& snapshot_direct
     const std::scoped_lock guard(mutex_);
     std::erase_if(holds_,
                   [](const Hold& hold) { return hold.lock->get_lease()->is_deleted.load(); });
-    if (std::ranges::count(holds_, snapshot_directory, &Hold::directory) != 0) return;
+    const auto is_present = [&](const Hold& hold) {
+      return hold.directory == snapshot_directory && !hold.is_moved;
+    };
+    if (std::ranges::any_of(holds_, is_present)) return;
   }
   std::unique_ptr<DirectoryLock> lock = open_lock(snapshot_directory);
   const auto deadline = std::chrono::steady_clock::now() + start_timeout_ + lease_length_;
@@ -51,6 +58,11 @@ void JournalOwnership::lock_journal(const std::filesystem::path& snapshot_direct
     if (std::chrono::steady_clock::now() > deadline)
       throw SupersededJob("another job is rolling back the files of " +
                           snapshot_directory.string());
+  }
+  if (snapshot_directory == journal_directory_) {
+    const FileDescriptor directory(check_system_call(
+        ::open(snapshot_directory.c_str(), O_PATH | O_CLOEXEC), snapshot_directory));
+    check_system_call(::dup3(directory.get(), held_directory_.get(), O_CLOEXEC), "dup3");
   }
   {
     const std::scoped_lock guard(mutex_);
@@ -63,21 +75,32 @@ void JournalOwnership::lock_journal(const std::filesystem::path& snapshot_direct
   throw;
 }
 
+void JournalOwnership::abandon_moved_journal(const UndoDirectory& journal, uint64_t barrier_count) {
+  const std::scoped_lock locking(locking_mutex_);
+  const UndoDirectory held_journal =
+      journal.get_journal_in(fmt::format("/proc/self/fd/{}", held_directory_.get()));
+  if (!is_journal_moved(held_journal.get_path().c_str(), journal.get_path().c_str(), ::stat))
+    return;
+  held_journal.mark_incomplete(barrier_count, kMovedDirectoryReason);
+  const std::scoped_lock guard(mutex_);
+  for (Hold& hold : holds_) hold.is_moved |= hold.directory == journal_directory_;
+}
+
 void JournalOwnership::release_locks() {
   std::vector<Hold> holds;
   const std::scoped_lock guard(mutex_);
-  worker_deadline_ = nullptr;
+  node_state_ = nullptr;
   holds.swap(holds_);
 }
 
 void JournalOwnership::publish_deadline() {
   const std::scoped_lock guard(mutex_);
-  if (worker_deadline_ == nullptr) return;
+  if (node_state_ == nullptr) return;
   BootClock::time_point deadline =
       superseded_reason_ ? BootClock::time_point() : membership_deadline_;
   for (const Hold& hold : holds_)
     deadline = std::min(deadline, hold.lock->get_lease()->deadline.load());
-  *worker_deadline_ = deadline;
+  node_state_->lease_deadline = deadline;
 }
 
 std::optional<std::string> JournalOwnership::check_leases() {

@@ -3,8 +3,10 @@
 #include <mutex>
 #include <vector>
 
+#include "channel/node_memory.h"
 #include "node/options/node_options.h"
 #include "snapshot/directory_lock.h"
+#include "snapshot/undo_directory.h"
 
 namespace tidemark {
 
@@ -12,8 +14,8 @@ namespace tidemark {
 // run only while both the locks and the node's membership have a lease. Thread-safe.
 class JournalOwnership : public std::enable_shared_from_this<JournalOwnership> {
  public:
-  // It writes `worker_deadline` until release_locks().
-  JournalOwnership(const NodeOptions& options, std::atomic<BootClock::time_point>& worker_deadline);
+  // It writes to `node_state` until release_locks().
+  JournalOwnership(const NodeOptions& options, SharedNodeState& node_state);
 
   void set_membership_deadline(BootClock::time_point deadline);
 
@@ -23,6 +25,9 @@ class JournalOwnership : public std::enable_shared_from_this<JournalOwnership> {
   std::unique_ptr<DirectoryLock> open_lock(const std::filesystem::path& snapshot_directory);
   // Takes a shared lock until release_locks(), unless it has one.
   void lock_journal(const std::filesystem::path& snapshot_directory);
+  // Precedes lock_journal() for a snapshot. If the locked directory has been moved, this marks its
+  // journal, which the workers will no longer find, and lets lock_journal() lock the new directory.
+  void abandon_moved_journal(const UndoDirectory& journal, uint64_t barrier_count);
   // Follows the end of the workers.
   void release_locks();
 
@@ -34,6 +39,7 @@ class JournalOwnership : public std::enable_shared_from_this<JournalOwnership> {
     std::filesystem::path directory;
     std::unique_ptr<DirectoryLock> lock;
     std::optional<BootClock::time_point> expiry_report_time;
+    bool is_moved = false;
   };
 
   void publish_deadline();
@@ -41,11 +47,14 @@ class JournalOwnership : public std::enable_shared_from_this<JournalOwnership> {
   const std::chrono::milliseconds lease_length_;
   const std::chrono::milliseconds start_timeout_;
   const std::chrono::milliseconds unavailable_timeout_;
+  const std::filesystem::path journal_directory_;
+  // See SharedNodeState::snapshot_directory_descriptor. Its number never changes.
+  const FileDescriptor held_directory_;
   std::atomic<uint64_t> job_id_ = 0;
   // It is held during file operations, unlike `mutex_`, which guards the members after it.
   std::mutex locking_mutex_;
   std::mutex mutex_;
-  std::atomic<BootClock::time_point>* worker_deadline_;
+  SharedNodeState* node_state_;
   BootClock::time_point membership_deadline_;
   std::vector<Hold> holds_;
   std::optional<std::string> superseded_reason_;

@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 #include <cstring>
 #include <vector>
 
+#include "common/file_systems.h"
 #include "restart/descriptors/descriptor_helper.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_location.h"
@@ -92,7 +94,10 @@ long read_bytes(int descriptor, int64_t offset, size_t max_size, ByteVector& byt
     return std::min(result, 0L);
   };
   const auto reopen_and_read = [&] {
-    const long reader = open_new_description(descriptor, O_RDONLY | O_CLOEXEC);
+    struct statfs file_system {};
+    call_kernel(SYS_fstatfs, descriptor, &file_system);
+    const long reader = open_new_description(
+        descriptor, O_RDONLY | O_CLOEXEC | get_cache_bypass_flag(file_system.f_type));
     const long result = reader < 0 ? reader : read_from(reader);
     call_kernel(SYS_close, reader);
     return result;

@@ -9,6 +9,8 @@ namespace tidemark {
 struct UndoJournalOptions {
   // See common/undo_record.h.
   std::string directory;
+  // A path of that journal which follows a move; see SharedNodeState.
+  std::string held_directory;
   uint32_t rank = 0;
   // These two are the node's; see SharedNodeState.
   const std::atomic<uint64_t>* barrier_count = nullptr;

@@ -54,6 +54,7 @@ class UndoJournal {
   UndoJournal(const UndoJournalOptions& options, uint64_t arrival_count)
       : options_(options),
         writer_(options.directory, options.rank),
+        held_writer_(options.held_directory, options.rank),
         arrival_count_(arrival_count) {}
 
   void record_arrival() {
@@ -87,7 +88,9 @@ class UndoJournal {
   bool await_release();
   // The snapshot of `generation` has begun at `barrier_count` or earlier.
   void update_recorder(uint64_t generation, uint64_t barrier_count);
-  void write_mark(uint64_t barrier_count, const char* extension, const FixedMessage& reason) const;
+  void write_mark(uint64_t barrier_count, const char* extension, const FixedMessage& reason);
+  // A snapshot directory that the user has moved lacks the records and marks from then on.
+  void mark_moved_journal();
   // It has no effect unless the journal is on the own disk of one of several hosts.
   void replicate_mark(uint64_t barrier_count, const char* extension,
                       const FixedMessage& reason) const;
@@ -97,6 +100,7 @@ class UndoJournal {
   // It orders the records of several threads, and an arrival follows a record in progress.
   std::mutex mutex_;
   UndoWriter writer_;
+  const UndoWriter held_writer_;
   // Whether the journal has all paths that take_used_paths() has returned in this process.
   bool has_written_paths_ = false;
   std::optional<UndoRecorder> recorder_;
@@ -111,6 +115,8 @@ class UndoJournal {
   std::atomic<uint64_t> marked_arrival_count_ = 0;
   // The arrival of the last mark that preceded its barrier's cut.
   std::atomic<uint64_t> uncut_arrival_count_ = 0;
+  // The generation of the last mark in a moved journal.
+  std::atomic<uint64_t> moved_generation_ = 0;
 };
 
 // Never destroyed: exit handlers make system calls too.
@@ -171,6 +177,7 @@ uint64_t UndoJournal::begin_call(const Call& call) {
   update_recorder(generation, arrival_count_);
   const UndoPosition position{arrival_count_ - (is_in_barrier ? 1 : 0), is_in_barrier};
   if (const auto failure = recorder_->record_call(position, call)) mark_incomplete(*failure);
+  mark_moved_journal();
   if (const auto record = recorder_->take_first_record()) {
     const auto& [path, is_shared] = *record;
     replicate_mark(arrival_count_, is_shared ? kRemoteExtension : kOwnExtension,
@@ -206,9 +213,24 @@ void UndoJournal::mark_incomplete(const FixedMessage& reason) {
   marked_generation_ = generation;
 }
 
+void UndoJournal::mark_moved_journal() {
+  const auto read_status = [](const char* path, struct stat* status) {
+    return call_kernel(SYS_stat, path, status);
+  };
+  const uint64_t generation = *options_.generation;
+  if (generation == moved_generation_ ||
+      !is_journal_moved(options_.held_directory.c_str(), options_.directory.c_str(), read_status)) {
+    return;
+  }
+  check_result(
+      held_writer_.write_mark(arrival_count_, kIncompleteExtension, kMovedDirectoryReason));
+  moved_generation_ = generation;
+}
+
 void UndoJournal::write_mark(uint64_t barrier_count, const char* extension,
-                             const FixedMessage& reason) const {
+                             const FixedMessage& reason) {
   check_result(writer_.write_mark(barrier_count, extension, reason.get_text()));
+  mark_moved_journal();
   replicate_mark(barrier_count, kRemoteExtension, reason);
 }
 
