@@ -5,12 +5,15 @@ each created a file with only its own line on another host, and the job ended wi
 
 **Cause.** A replay repeats only the rank's own calls in its copy, and conflicts were checked only among the ranks of the last node.
 
-**Fix.** After its replay, a rank enters each path that it carries in the table of path uses, as an access and a write. The job's existing check then finds a path that two ranks carry.
-The message has the name only in a common directory, because workers report hashes.
+**First fix.** A rank entered each path that it carried in the table of path uses. That found only two ranks that both carried it, and named the file only in a common directory.
+If the other writer had exited, the job still ended with 0 and a partial file. A failure in the last barrier, which reading had also suspected, gave 1 without the name: the ranks report at their exits, and the job's last pass compares that.
 
-**Cost.** Ranks that carry equal files of one name are unverified too, as before the copies. A job without a host change pays nothing.
+**Fix.** Before a commit or its exit, each rank reports its new outputs as accesses, and those that it carries as writes with their paths. The keys include the rank's first host, so equal names on different hosts
+do not conflict. The reports bypass the node's table, whose room the common directories need. A snapshot omits these uses, because a restored process reports them again.
 
-**Open, from reading.** The check misses a second writer that does not carry the file, as when only one rank moves, and a host that fails in the last barrier. Recording each output on its first host would cover the former,
-but would fill the table and send a message for each new file. That was not built.
+**Cost.** In a job with several addresses, each new local output takes one small log entry, and one entry on the way to the barrier's root. After 8,192 outputs of a rank, one key stands for the rest, and every copy from that host is unverified.
+Ranks of one host that write equal bytes to one file are unverified too.
 
-**Test.** `copies_of_shared_local_output_are_partial`.
+**Open.** A removal by another rank is no use: `removed_output_of_other_rank_returns`.
+
+**Tests.** `copies_of_shared_local_output_are_partial` and `second_writer_makes_copy_partial`.

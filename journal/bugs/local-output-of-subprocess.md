@@ -37,6 +37,6 @@ The tester of sizes and host files (a model) then found these costs, each in one
 
 **Under `--restart phases`** (`local_output_under_phases_is_lost`) there is neither a call filter nor a checkpoint. The wrappers of `open` and `rename` stay active, and before each commit the rank sends
 its changed table of outputs to the node, which replicates it with the usage of the streams. A successor that exits with an entry of another host is unverified. The table has at most 64 paths,
-because each change replicates all of it. That mode traces no subprocess, and a snapshot does not have the table. A symbolic link that is an output is still lost silently in it.
+because each change replicates all of it. Its subprocesses and links have [their own entry](subprocess-output-under-phases.md).
 
 **Tests.** The script, and the rows from `local_output_of_command` to `removed_outputs_of_commands` in `tests/contract/rows/paths.py`.

@@ -10,6 +10,7 @@ constexpr int kRankBitCount = 20;
 constexpr int kKeyShift = kRankBitCount + 2;
 constexpr uint64_t kFirstHashedKey = 4;
 // The keys of paths are below it.
+constexpr uint64_t kFirstOutputKey = (uint64_t{2} << (62 - kKeyShift)) + 2 * kFirstHashedKey;
 constexpr uint64_t kFirstLockKey = uint64_t{3} << (62 - kKeyShift);
 constexpr uint64_t kLockedFileCount = uint64_t{1} << (61 - kKeyShift);
 constexpr size_t kMaxQueueProbeCount = 64;
@@ -28,6 +29,15 @@ size_t hash_slot_value(uint64_t value) { return value * 0x9e3779b97f4a7c15 >> 32
 PathKey compute_path_key(std::string_view path, PathAspect aspect) {
   const uint64_t hash = std::hash<std::string_view>()(path) >> (kKeyShift + 1);
   return PathKey{kFirstHashedKey + hash + to_index(aspect)};
+}
+
+PathKey compute_output_key(uint64_t host_hash, std::string_view path) {
+  const uint64_t hash = std::hash<std::string_view>()(path) ^ host_hash;
+  return PathKey{kFirstOutputKey + hash % (kFirstLockKey - kFirstOutputKey)};
+}
+
+bool is_output_key(PathKey key) {
+  return to_index(key) >= kFirstOutputKey && to_index(key) < kFirstLockKey;
 }
 
 PathKey compute_lock_key(uint64_t file_id, bool is_exclusive) {

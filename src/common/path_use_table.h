@@ -33,6 +33,9 @@ inline constexpr PathKey kLinkedFileKey{2};
 inline constexpr PathKey kSubprocessLockKey{3};
 // `path` is absolute, and has no symbolic links.
 PathKey compute_path_key(std::string_view path, PathAspect aspect);
+// The key of an output on the own disk of the host with `host_hash`; see OutputUse.
+PathKey compute_output_key(uint64_t host_hash, std::string_view path);
+bool is_output_key(PathKey key);
 // The key of the locks of the file with the hash `file_id`, or with `is_exclusive` that of its
 // exclusive locks. To take a lock is an `access`, and to take it again in a restore is a `write`.
 PathKey compute_lock_key(uint64_t file_id, bool is_exclusive);

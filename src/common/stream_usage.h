@@ -1,10 +1,11 @@
 // What the successor of a rank must know about its standard streams in a job without a launcher,
-// and about its outputs in a job without checkpoints.
+// and about its outputs on the hosts' own disks.
 #pragma once
 
 #include <cstdint>
 
 #include "common/fields.h"
+#include "common/local_output_report.h"
 #include "common/phase_outputs.h"
 
 namespace tidemark {
@@ -32,8 +33,13 @@ struct StreamUsage {
   // Only rank 0 has an input.
   InputDigest input;
   PhaseOutputs phase_outputs;
+  // From the last LocalOutputReport, and identify_parent_directory() of "/" on the node that got
+  // it.
+  SampleOutput sample_output;
+  std::string sample_host_id;
   bool operator==(const StreamUsage&) const = default;
-  TIDEMARK_FIELDS(has_printed, has_requested_output, input, phase_outputs)
+  TIDEMARK_FIELDS(has_printed, has_requested_output, input, phase_outputs, sample_output,
+                  sample_host_id)
 };
 
 }  // namespace tidemark

@@ -42,7 +42,6 @@ void add_state_of_cuts(SnapshotHeader& header, const ImageSet& images) {
     regions.emplace(region.first_block, region);
   for (const Region& region : images.new_regions) regions.emplace(region.first_block, region);
   for (const auto& [first_block, region] : regions) header.regions.push_back(region);
-  merge_result(header.unverified_result, images.unverified_result);
 }
 
 }  // namespace
@@ -59,7 +58,9 @@ Publication begin_publication(NodeId self, const OwnedDirectory& directory, Mani
     } else {
       parts_by_node[json.at("node")] = json;
       if (!json.contains("image_set")) continue;
-      images.merge_images(decode_image_set(json.at("image_set")));
+      const ImageSet part_images = decode_image_set(json.at("image_set"));
+      merge_result(manifest.header.unverified_result, part_images.unverified_result);
+      images.merge_images(part_images);
       if (error.empty()) error = json.at("image_error");
     }
   }

@@ -57,6 +57,19 @@ TEST(PathConflicts, RanksOnTheirFirstHostsHaveNone) {
             std::nullopt);
 }
 
+TEST(PathConflicts, CarriedOutputConflictsWithAWriterOnTheSameHost) {
+  const PathUse carried{compute_output_key(1, "/data/result"), PathUseKind::write, Rank{2}, 0,
+                        "/data/result"};
+  PathConflictFinder finder;
+  finder.add_use(carried);
+  finder.add_use({compute_output_key(2, "/data/result"), PathUseKind::access, Rank{4}});
+  EXPECT_FALSE(finder.get_conflict());
+  finder.add_use({carried.key, PathUseKind::access, Rank{3}});
+  ASSERT_TRUE(finder.get_conflict());
+  EXPECT_THAT(finder.get_conflict()->reason, testing::ContainsRegex("/data/result.*rank 3"));
+  EXPECT_THAT(summarize_path_uses({carried}, 1), testing::IsEmpty());
+}
+
 constexpr uint64_t kSnapshotBarrierCount = 100;
 
 // `earlier_uses` are those of one rank before a snapshot.

@@ -46,8 +46,9 @@ void DetachedReplay::handle_report(ReplayReport report) {
   std::visit(
       Overloaded{[&](ReplayStarted) { channel_->send_reply(Acknowledged{}); },
                  [](ReplayProgress) {}, [](const PhaseOutputReport&) {},
-                 [](const HostLocalOutput&) {}, [](const HostDependency&) {},
-                 [](ShellCommandStarted) {}, [](ShellCommandEnded) {}, [](const SnapshotCut&) {},
+                 [](const LocalOutputReport&) {}, [](const HostLocalOutput&) {},
+                 [](const HostDependency&) {}, [](ShellCommandStarted) {}, [](ShellCommandEnded) {},
+                 [](const SnapshotCut&) {},
                  [&](ReplayedPages& replayed) { pages_.push_back(std::move(replayed.image)); },
                  [&](ReplayFailed& failed) { finish_replay(std::move(failed.reason)); },
                  [&](ReplayFinished) { finish_replay({}); }},

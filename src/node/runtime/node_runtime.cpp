@@ -239,7 +239,8 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           std::bind_front(&NodeProtocol::report_unverified_result, &protocol_),
           std::bind_front(&StatusService::report_wrapper_warning, &status_),
           std::bind_front(&ImageExporter::handle_cut, &processes_.get_exporter()),
-          std::bind_front(&NodeProtocol::handle_replayed_pages, &protocol_)};
+          std::bind_front(&NodeProtocol::handle_replayed_pages, &protocol_),
+          std::bind_front(&NodeProtocol::report_path_uses, &protocol_)};
 }
 
 // A trial restore cannot run the job's wrapper, which may have effects. The job evicts this node

@@ -6,11 +6,28 @@
 
 #include <nlohmann/json.hpp>
 
+#include "node/workers/move_requirements.h"
 #include "node/workers/worker_environment.h"
 #include "protocol/types/path_use_summary.h"
 #include "snapshot/file_states.h"
 
 namespace tidemark {
+namespace {
+
+// A rank that resumes in main has neither the copies nor the list of its outputs. The running job
+// stays exact, because the rank may still create or replace them.
+std::optional<UnverifiedResult> find_lost_output(Rank rank, const StreamUsage& usage) {
+  const SampleOutput& output = usage.sample_output;
+  if (output.path.empty() ||
+      (!output.is_on_earlier_host && usage.sample_host_id == identify_parent_directory("/"))) {
+    return std::nullopt;
+  }
+  return UnverifiedResult{rank, fmt::format("it has continued on another host, and its output {} "
+                                            "is only on the earlier host's disk, or lost with it",
+                                            output.path)};
+}
+
+}  // namespace
 
 std::string describe_image_options(const NodeOptions& options) {
   return fmt::format("{} {} {} {}", to_index(options.restart.mode),
@@ -28,7 +45,12 @@ void ImageExporter::begin_snapshot(uint64_t barrier_count, const UndoDirectory& 
 void ImageExporter::add_rank(const RankStatus& status) {
   const Rank rank = status.rank;
   const RestartState& restart = protocol_.get_replica(to_shard(rank)).get_restart_state();
-  if (!restart.needs_snapshot_image) return;
+  if (!restart.needs_snapshot_image) {
+    const std::optional<UnverifiedResult> result = find_lost_output(rank, restart.stream_usage);
+    if (result && !std::exchange(has_warned_of_lost_output_, true))
+      spdlog::warn("after a resume from this snapshot, {}", describe_result(*result));
+    return merge_result(snapshot_->unverified_result, result);
+  }
   Export& entry = snapshot_->exports[rank];
   if (!restart.takes_checkpoints) return omit_image(entry, "the job has --restart phases");
   if (status.activity == RankActivity::exited) return handle_exit(rank);
@@ -214,7 +236,8 @@ void ImageExporter::report_part() {
   const std::shared_ptr<Snapshot> snapshot = std::exchange(snapshot_, nullptr);
   spdlog::debug("wrote the images of barrier {}", snapshot->barrier_count);
   auto json = nlohmann::json::parse(*snapshot->part_description);
-  if (json.is_object() && (!snapshot->images.is_empty() || !snapshot->error.empty())) {
+  if (json.is_object() &&
+      (!snapshot->images.is_empty() || !snapshot->error.empty() || snapshot->unverified_result)) {
     snapshot->images.path_uses = std::move(snapshot->path_uses);
     for (auto& [block, region] : snapshot->new_regions)
       snapshot->images.new_regions.push_back(std::move(region));

@@ -97,6 +97,7 @@ class ImageExporter {
   // These wait at their cuts. Their barrier's grant ends that, also in a later epoch.
   std::set<Rank> held_ranks_;
   DiskThread disk_thread_;
+  bool has_warned_of_lost_output_ = false;
 };
 
 // The options of a job on which its images depend, apart from its command and its worker count.

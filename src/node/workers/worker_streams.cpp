@@ -11,6 +11,7 @@
 
 #include "channel/program_pipes.h"
 #include "common/memory_budget.h"
+#include "node/workers/move_requirements.h"
 
 namespace tidemark {
 namespace {
@@ -251,10 +252,18 @@ std::optional<StreamUsage> WorkerStreams::record_request(const WorkerRequest& re
   return take_changed_usage();
 }
 
+void WorkerStreams::set_sample_output(SampleOutput output) {
+  sample_output_ = std::move(output);
+  if (!sample_output_.path.empty() && !std::exchange(has_reported_sample_, true))
+    sample_host_id_ = identify_parent_directory("/");
+}
+
 std::optional<StreamUsage> WorkerStreams::take_changed_usage() {
   StreamUsage usage = checker_ ? checker_->get_usage() : replicated_usage_;
   if (checker_ && own_input_ != nullptr) usage.input = own_input_->get_digest();
   usage.phase_outputs = phase_outputs_;
+  usage.sample_output = sample_output_;
+  usage.sample_host_id = sample_host_id_;
   if (std::exchange(replicated_usage_, usage) == usage) return std::nullopt;
   return usage;
 }

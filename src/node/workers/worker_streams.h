@@ -47,6 +47,7 @@ class WorkerStreams {
     return !checker_ || checker_->is_stored(offsets);
   }
   void set_phase_outputs(PhaseOutputs outputs) { phase_outputs_ = std::move(outputs); }
+  void set_sample_output(SampleOutput output);
   // Precedes the handling of `request`. Returns the rank's usage if the backups need it first.
   std::optional<StreamUsage> record_request(const WorkerRequest& request);
   // Returns the rank's usage if it differs from the last result.
@@ -96,6 +97,9 @@ class WorkerStreams {
   InputCache* own_input_ = nullptr;
   StreamUsage replicated_usage_ = start_.stream_usage;
   PhaseOutputs phase_outputs_ = start_.stream_usage.phase_outputs;
+  SampleOutput sample_output_ = start_.stream_usage.sample_output;
+  std::string sample_host_id_ = start_.stream_usage.sample_host_id;
+  bool has_reported_sample_ = false;
   bool has_reported_input_ = false;
   bool has_reported_launcher_error_ = false;
   std::optional<StreamOffsets> cut_offsets_;

@@ -289,6 +289,14 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   }
   if (const auto* outputs = std::get_if<PhaseOutputReport>(&report))
     return worker.streams->set_phase_outputs(outputs->outputs);
+  if (const auto* outputs = std::get_if<LocalOutputReport>(&report)) {
+    worker.streams->set_sample_output(outputs->sample);
+    std::vector<PathUse> uses;
+    uses.reserve(outputs->uses.size());
+    for (const OutputUse& use : outputs->uses)
+      uses.push_back({.key = use.key, .kind = use.kind, .rank = rank, .path = use.path});
+    return handlers_.on_path_uses(uses);
+  }
   if (const auto* dependency = std::get_if<HostDependency>(&report)) {
     worker.host_dependency = dependency->reason;
     // The ranks usually have one working directory.

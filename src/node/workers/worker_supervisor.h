@@ -20,6 +20,7 @@
 #include "node/workers/worker_process.h"
 #include "node/workers/worker_streams.h"
 #include "node/wrappers/wrapper_monitor.h"
+#include "protocol/types/path_uses.h"
 #include "protocol/types/rank_status.h"
 
 namespace tidemark {
@@ -61,6 +62,8 @@ class WorkerSupervisor {
     std::function<void(Rank, const SnapshotCut&, const StreamOffsets&)> on_snapshot_cut;
     // See NodeProtocol::handle_replayed_pages().
     std::function<void(Rank, std::vector<PageImage>)> on_replayed_pages;
+    // See NodeProtocol::report_path_uses().
+    std::function<void(const std::vector<PathUse>&)> on_path_uses;
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,

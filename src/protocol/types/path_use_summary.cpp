@@ -11,7 +11,10 @@ constexpr ptrdiff_t kMaxSummarizedAccessCount = 256;
 }  // namespace
 
 std::set<PathUse> summarize_path_uses(std::set<PathUse> uses, uint64_t barrier_count) {
-  std::erase_if(uses, [&](const PathUse& use) { return use.is_expired(barrier_count); });
+  // A restored process reports its outputs again.
+  std::erase_if(uses, [&](const PathUse& use) {
+    return use.is_expired(barrier_count) || is_output_key(use.key);
+  });
   const bool has_excess_accesses =
       std::ranges::count(uses, PathUseKind::access, &PathUse::kind) > kMaxSummarizedAccessCount;
   std::set<PathUse> summary;

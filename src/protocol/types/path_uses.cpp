@@ -50,11 +50,18 @@ void PathConflictFinder::remove_expired_uses(uint64_t barrier_count) {
 
 void PathConflictFinder::check_pair(const PathUse& first, const PathUse& second) {
   if (conflict_ || get_owner(first) == get_owner(second)) return;
+  const bool is_write_conflict =
+      first.kind == PathUseKind::write && second.kind == PathUseKind::access;
   if (first.kind == PathUseKind::dependency && second.kind == PathUseKind::change) {
     conflict_ = {first.rank, fmt::format("on another host, it uses {}, which has changed on one "
                                          "host's disk during the job",
                                          second.path)};
-  } else if (first.kind == PathUseKind::write && second.kind == PathUseKind::access) {
+  } else if (is_write_conflict && is_output_key(first.key)) {
+    conflict_ = {first.rank,
+                 fmt::format("it continues on another host, and its copy of {} may lack "
+                             "the changes that rank {} has made on the earlier host",
+                             first.path, to_index(second.rank))};
+  } else if (is_write_conflict) {
     const bool is_subprocess = first.key == kSubprocessLockKey;
     conflict_ = {first.rank,
                  is_lock_key(first.key)
@@ -68,14 +75,11 @@ void PathConflictFinder::check_pair(const PathUse& first, const PathUse& second)
 }
 
 std::string PathConflictFinder::describe_path(PathKey key) const {
-  // A carried output has the key of its path's entries, and a change that of its contents.
-  for (const PathKey candidate : {key, PathKey{to_index(key) - to_index(PathAspect::entries)}}) {
-    const auto uses = uses_.find(candidate);
-    if (uses == uses_.end()) continue;
+  if (const auto uses = uses_.find(key); uses != uses_.end()) {
     const auto change = std::ranges::find(uses->second, PathUseKind::change, &PathUse::kind);
     if (change != uses->second.end()) return change->path;
   }
-  return "a path in a --common-directory or on a host's own disk";
+  return "a path in a --common-directory";
 }
 
 }  // namespace tidemark

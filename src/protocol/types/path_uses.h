@@ -20,7 +20,7 @@ struct PathUse {
   Rank rank{};
   // The incarnation of the node that has seen the use.
   uint64_t observer = 0;
-  // Only a change has it.
+  // Only a change, and the write of an output key, have it.
   std::string path;
   // Only the use of a locked file has it: the barriers that its node had seen when it stored it.
   std::optional<uint64_t> barrier_count;

@@ -38,8 +38,9 @@ namespace tidemark {
     const CallLogOptions& options, const RankDirectories& directories = {});
 
 // Follows begin_setup_tracking(). The files that the subprocesses of the setup write on this host's
-// disk then count as the rank's outputs.
-void trace_setup_subprocesses();
+// disk then count as the rank's outputs. A process that gets no call filter needs
+// `continues_after_setup`.
+void trace_setup_subprocesses(bool continues_after_setup);
 
 // The SIGSYS handler. It needs SA_SIGINFO | SA_NODEFER | SA_RESTART, an empty mask and no
 // SA_ONSTACK, and must run outside any LibraryScope of the dispatcher. Cancellation unwinds it.

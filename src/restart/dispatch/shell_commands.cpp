@@ -35,6 +35,7 @@ namespace {
 
 constinit std::atomic<bool> is_command_running = false;
 constinit bool is_setup_traced = false;
+constinit bool is_traced_after_setup = false;
 
 // The attachment of a command's record.
 struct CommandEffects {
@@ -140,9 +141,9 @@ int run_logged_command(const char* command) {
   return is_replaying() ? replay_command(command, record) : record_command(command, record);
 }
 
-// After the setup, the call filter sees the creation of each process.
+// After the setup, the call filter, if there is one, sees the creation of each process.
 void prepare_setup_subprocess() {
-  if (!is_setup_traced || !is_in_setup()) return;
+  if (!is_setup_traced || !(is_traced_after_setup || is_in_setup())) return;
   const int saved_errno = errno;
   trace_setup_subprocess();
   errno = saved_errno;
@@ -197,7 +198,8 @@ void report_repeated_subprocess() {
       "it runs a subprocess again, which it may have started before the failure");
 }
 
-void trace_setup_subprocesses() {
+void trace_setup_subprocesses(bool continues_after_setup) {
+  is_traced_after_setup = continues_after_setup;
   is_setup_traced = true;
   redirect_functions({{"system", wrap_system},
                       {"fork", wrap_fork},

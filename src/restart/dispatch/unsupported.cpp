@@ -20,7 +20,7 @@ std::vector<std::byte> take_records() { return {}; }
 void announce_fork() {}
 void finish_fork() {}
 void trace_command() {}
-void trace_setup_subprocesses() {}
+void trace_setup_subprocesses(bool) {}
 void begin_phase_tracking() {}
 void continue_phase_tracking(PhaseOutputs) {}
 std::optional<PhaseOutputs> take_changed_phase_outputs() { return std::nullopt; }
@@ -33,7 +33,9 @@ void set_path_use_table(PathUseTable*, Rank) {}
 std::optional<std::string> find_directory_warning() { return std::nullopt; }
 bool is_log_stopped_for_subprocess() { return false; }
 std::optional<std::string> find_host_dependency() { return std::nullopt; }
-void check_local_outputs(bool, bool) {}
+void check_local_outputs(bool) {}
+std::optional<LocalOutputReport> take_local_output_report() { return std::nullopt; }
+SampleOutput select_phase_output(const PhaseOutputs&) { return {}; }
 void track_initial_high_descriptors(const std::string&) {}
 void set_restored_paths(const std::vector<std::string>&) {}
 void forbid_file_lock_waits() {}

@@ -81,6 +81,7 @@ class HostPaths final : public ProcessResource {
              read_path_identity(path.c_str()).device == volume.second.device;
     });
   }
+  const HostIdentity& get_first_identity() const { return first_identity_; }
   // It stays true after a return to the first host.
   bool is_on_other_host() const { return is_on_other_host_; }
   // It is false in a child, which the tracer checks, and after the first report.
@@ -261,7 +262,7 @@ void record_first_host(const std::vector<std::string>& common_directories) {
 
 void set_path_use_table(PathUseTable* table, Rank rank) {
   host_paths.set_table(table, rank);
-  set_output_table(table, rank);
+  set_output_table(table);
   set_lock_use_table(table, rank);
 }
 
@@ -335,6 +336,8 @@ void check_host_mapping(const std::string& path) {
   if (!host_paths.requires_check()) return;
   host_paths.report_violation("it", host_paths.check_path(AT_FDCWD, path, PathAccess::read));
 }
+
+uint64_t get_first_host_hash() { return host_paths.get_first_identity().compute_hash(); }
 
 uint64_t read_host_hash() { return read_host_identity().compute_hash(); }
 

@@ -55,6 +55,8 @@ void check_subprocess_paths();
 constexpr uint16_t kHostChangeNumber = 1;
 // Its `checksum`, which identifies the host of the following records.
 uint64_t read_host_hash();
+// The result of read_host_hash() at record_first_host().
+uint64_t get_first_host_hash();
 // Precedes an attached restore with these well-formed records. Returns whether this or any earlier
 // process of the rank has run on another host than its first, whose disk then lacks its changes.
 bool detect_host_change(std::span<const std::byte> committed_records,

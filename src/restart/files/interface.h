@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "common/local_output_report.h"
 #include "common/path_use_table.h"
 #include "common/phase_outputs.h"
 #include "common/posix.h"
@@ -37,16 +38,20 @@ std::optional<std::string> find_directory_warning();
 // Marks the result as unverified if the rank has left an output on an earlier host; see
 // local_outputs.h. One with a copy is created if `is_exiting`. One in a common directory counts
 // only if `is_exiting`, because the rank may replace it until then. Precedes each commit and a
-// successful exit. A snapshot without images has no copies, so with `may_resume_in_main` an output
-// counts as having none. Thread-safe.
-void check_local_outputs(bool is_exiting, bool may_resume_in_main = false);
+// successful exit. Thread-safe.
+void check_local_outputs(bool is_exiting);
+// Follows check_local_outputs() in a live process. Returns nothing if the last report of this
+// process still holds. Thread-safe.
+std::optional<LocalOutputReport> take_local_output_report();
 // Under RestartMode::phases, these find the rank's outputs on this host's own disk, as far as it
-// opens and renames them through the C library. The first follows begin_setup_tracking(), and the
-// second end_setup_tracking(). The others do nothing without them, and are thread-safe.
+// and its subprocesses are observed through the C library. The first follows
+// begin_setup_tracking(), and the second end_setup_tracking(). The others do nothing without them,
+// and are thread-safe.
 void begin_phase_tracking();
 void continue_phase_tracking(PhaseOutputs earlier_outputs);
-// Precedes each commit. Returns the outputs if they have changed.
+// Precedes each commit. Returns the outputs if they have changed, or the rank has restarted.
 std::optional<PhaseOutputs> take_changed_phase_outputs();
+SampleOutput select_phase_output(const PhaseOutputs& outputs);
 // For a successful exit. Returns why the result is unverified if an output is on an earlier host.
 std::optional<std::string> find_lost_phase_outputs();
 // The writable shared mappings that save_call_state() has found no other process to have.

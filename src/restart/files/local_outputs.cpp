@@ -1,10 +1,13 @@
 #include "restart/files/local_outputs.h"
 
+#include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 
 #include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
+#include "restart/files/output_uses.h"
 #include "restart/files/used_paths.h"
 #include "restart/log/path_lock.h"
 #include "restart/paths/path_classifier.h"
@@ -21,7 +24,6 @@ constinit LocalOutputs* local_outputs = nullptr;
 // allocation.
 constinit FirstReason postponed_path;
 constinit PathUseTable* output_table = nullptr;
-constinit Rank output_rank{};
 // A file that this rank has changed after another one had created it from a copy.
 constinit FirstReason replaced_copy_path;
 // See add_unknown_outputs().
@@ -30,13 +32,28 @@ constinit std::atomic<bool> are_unknown_outputs_on_earlier_host = false;
 // An output has come to be on an earlier host since the last check_local_outputs().
 constinit std::atomic<bool> is_check_due = false;
 
+// What take_local_output_report() knows. A restore resets it.
+struct ReportState {
+  OutputUses uses;
+  // The outputs that have been added since the last report, unless this is the first.
+  std::set<std::string> new_paths;
+  std::optional<SampleOutput> sample;
+};
+
+// It exists whenever `local_outputs` does.
+constinit ReportState* report_state = nullptr;
+constinit std::atomic<bool> is_report_due = false;
+
 template <class Function>
 void access_local_outputs(Function&& function) {
   // A child may have inherited the mutex locked. The ID is 0 before the call filter.
   const bool is_child = log_state.process_id != 0 && get_real_process_id() != log_state.process_id;
   if (is_child || is_inside_library_heap()) return;
   run_with_path_lock([&] {
-    if (local_outputs == nullptr) local_outputs = new LocalOutputs;
+    if (local_outputs == nullptr) {
+      local_outputs = new LocalOutputs;
+      report_state = new ReportState;
+    }
     function(*local_outputs);
   });
 }
@@ -52,13 +69,22 @@ bool create_output(const std::string& path, const OutputCopy& copy) {
          copy.create_file(path);
 }
 
-// A copy has only one rank's changes, so the job is unverified if two ranks record one path. A file
-// has no entries, so that aspect conflicts with no other use.
-bool record_carried_output(const std::string& path) {
-  const PathKey key = compute_path_key(path, PathAspect::entries);
-  return output_table != nullptr &&
-         output_table->insert_entry({key, PathUseKind::access, output_rank}) &&
-         output_table->insert_entry({key, PathUseKind::write, output_rank});
+// Whether the file is on the own disk of one host, as far as the rank knows.
+bool is_confined_to_host(const std::string& path, const LocalOutput& output) {
+  return (output.is_host_local || !is_common_path(path)) &&
+         !(output.is_on_earlier_host && is_on_shared_volume(path));
+}
+
+SampleOutput select_sample(const LocalOutputs& outputs) {
+  SampleOutput sample;
+  if (unknown_outputs.is_set()) sample = {kUnknownOutputPath, are_unknown_outputs_on_earlier_host};
+  for (const auto& [path, output] : outputs) {
+    // Only a restored process has outputs on an earlier host.
+    if (sample.is_on_earlier_host || (!sample.path.empty() && !log_state.is_restored)) break;
+    if ((sample.path.empty() || output.is_on_earlier_host) && is_confined_to_host(path, output))
+      sample = {path, output.is_on_earlier_host};
+  }
+  return sample;
 }
 
 }  // namespace
@@ -78,9 +104,11 @@ FixedMessage describe_lost_outputs(const char* first_path, size_t lost_count) {
       first_path, lost_count > 1 ? fmt::format(", like {} more,", lost_count - 1) : "");
 }
 
-void set_output_table(PathUseTable* table, Rank rank) {
+void set_output_table(PathUseTable* table) {
   output_table = table;
-  output_rank = rank;
+  // Only a restored process has a sample here, and its other threads are still suspended.
+  if (report_state != nullptr && report_state->sample) *report_state = {};
+  is_report_due = true;
 }
 
 void add_local_output(std::string_view path, LocalOutput output) {
@@ -93,6 +121,8 @@ void add_local_output(std::string_view path, LocalOutput output) {
     } else if (output_table != nullptr && output_table->has_entry(get_creation_entry(path))) {
       replaced_copy_path.set_reason(FixedMessage("{:.400}", path));
     }
+    if (report_state->sample) report_state->new_paths.insert(key);
+    is_report_due = true;
     LocalOutput& entry = outputs[std::move(key)];
     if (entry.copy && entry.copy != output.copy) entry.copy->invalidate_contents();
     entry = std::move(output);
@@ -101,12 +131,15 @@ void add_local_output(std::string_view path, LocalOutput output) {
 
 void add_unknown_outputs(std::string_view reason, bool is_on_earlier_host) {
   unknown_outputs.set_reason(FixedMessage("{:.400}", reason));
+  is_report_due = true;
   if (is_on_earlier_host) are_unknown_outputs_on_earlier_host = is_check_due = true;
 }
 
 void remove_local_outputs(std::string_view path) {
   access_local_outputs([&](LocalOutputs& outputs) {
     const std::string key(path);
+    is_report_due = true;
+    report_state->new_paths.erase(key);
     outputs.erase(key);
     // '0' is the character after '/'.
     outputs.erase(outputs.lower_bound(key + '/'), outputs.lower_bound(key + '0'));
@@ -173,7 +206,7 @@ void mark_outputs_on_earlier_host() {
   is_check_due = true;
 }
 
-void check_local_outputs(bool is_exiting, bool may_resume_in_main) {
+void check_local_outputs(bool is_exiting) {
   if (log_state.is_detached) return;
   if (replaced_copy_path.is_set()) {
     const FixedMessage reason("it changes {}, where a rank from another host has stored its output",
@@ -190,12 +223,11 @@ void check_local_outputs(bool is_exiting, bool may_resume_in_main) {
     size_t lost_count = 0;
     bool is_final = is_exiting;
     for (const auto& [path, output] : outputs) {
-      if (!output.is_on_earlier_host) continue;
-      if (!output.is_host_local && is_common_path(path)) continue;
-      if (is_on_shared_volume(path)) continue;
-      if (output.copy && output.copy->is_valid() && record_carried_output(path) &&
-          (is_exiting ? create_output(path, *output.copy) : !may_resume_in_main)) {
-        continue;
+      if (!output.is_on_earlier_host || !is_confined_to_host(path, output)) continue;
+      if (output.copy && output.copy->is_valid()) {
+        report_state->uses.add_carried_path(path);
+        is_report_due = true;
+        if (!is_exiting || create_output(path, *output.copy)) continue;
       }
       is_final = is_final || !is_common_path(path);
       if (lost_count++ == 0) first_path = path.c_str();
@@ -210,6 +242,27 @@ void check_local_outputs(bool is_exiting, bool may_resume_in_main) {
         unknown_outputs.get_text());
   }
   if (reason) log_state.options.report_unverified_result(reason->get_text());
+}
+
+std::optional<LocalOutputReport> take_local_output_report() {
+  std::optional<LocalOutputReport> report;
+  if (output_table == nullptr || !log_state.options.has_other_hosts || !is_report_due)
+    return report;
+  access_local_outputs([&](const LocalOutputs& outputs) {
+    is_report_due = false;
+    const auto add_output = [](const LocalOutputs::value_type& entry) {
+      if (is_confined_to_host(entry.first, entry.second))
+        report_state->uses.add_written_path(entry.first);
+    };
+    if (!report_state->sample) std::ranges::for_each(outputs, add_output);
+    for (const std::string& path : std::exchange(report_state->new_paths, {})) {
+      if (const auto entry = outputs.find(path); entry != outputs.end()) add_output(*entry);
+    }
+    LocalOutputReport next{select_sample(outputs), report_state->uses.take_new_uses()};
+    if (std::exchange(report_state->sample, next.sample) != next.sample || !next.uses.empty())
+      report = std::move(next);
+  });
+  return report;
 }
 
 }  // namespace tidemark

@@ -22,13 +22,16 @@ struct LocalOutput {
   std::shared_ptr<OutputCopy> copy;
 };
 
+// It takes the place of a path in messages; see add_unknown_outputs().
+inline constexpr const char* kUnknownOutputPath = "of a subprocess that was not traced";
+
 // Whether the loss of the file does not matter.
 bool is_disposable_path(const std::string& path);
 // Returns the reason of the unverified result.
 FixedMessage describe_lost_outputs(const char* first_path, size_t lost_count);
 
 // `table` is that of the node, in which its ranks announce the files that they create from copies.
-void set_output_table(PathUseTable* table, Rank rank);
+void set_output_table(PathUseTable* table);
 // `path` may be a renamed directory, which then stands for the outputs in it. Without
 // `output.copy`, it invalidates the earlier copy.
 void add_local_output(std::string_view path, LocalOutput output);

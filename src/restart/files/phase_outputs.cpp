@@ -7,6 +7,7 @@
 #include "restart/files/local_outputs.h"
 #include "restart/log/path_lock.h"
 #include "restart/paths/path_classifier.h"
+#include "restart/process/interface.h"
 #include "restart/system/library_heap.h"
 #include "restart/system/proc_files.h"
 
@@ -27,7 +28,12 @@ class PhaseTracker {
   void start_rank(PhaseOutputs outputs) {
     outputs_ = std::move(outputs);
     process_id_ = get_real_process_id();
+    is_report_due_ = !outputs_.empty();
+    // A successor repeats what the setup's finished subprocesses have done.
+    std::ignore = get_traced_changes().take_changes(has_child_process, [](auto&&...) {});
   }
+  // Whether the node has to learn `outputs_` from this process although they are unchanged.
+  bool take_due_report() { return std::exchange(is_report_due_, false); }
   bool has_candidates() const { return !candidates_.empty(); }
   void update_outputs();
   const PhaseOutputs& get_outputs() const { return outputs_; }
@@ -36,12 +42,14 @@ class PhaseTracker {
 
  private:
   void add_output(const std::string& path, bool is_replaced);
+  void add_subprocess_paths();
 
   const uint64_t host_hash_ = read_host_hash();
   int process_id_ = get_real_process_id();
   // The paths that the program may have changed, and whether it has discarded their earlier files.
   std::map<std::string, bool> candidates_;
   PhaseOutputs outputs_;
+  bool is_report_due_ = false;
 };
 
 // Never destroyed: exit handlers write files too.
@@ -66,7 +74,23 @@ void PhaseTracker::add_output(const std::string& path, bool is_replaced) {
   }
 }
 
+void PhaseTracker::add_subprocess_paths() {
+  const auto add_entry = [this](const PathEntry& entry, PathAccess access) {
+    if (is_host_local_file_system(read_file_system_type(entry)) &&
+        !is_disposable_path(std::string(entry.path))) {
+      add_path(entry.path, access == PathAccess::replace || entry.status.st_mode == 0);
+    }
+  };
+  TracedChanges& changes = get_traced_changes();
+  // The paths of a subprocess that is still running stay there.
+  const bool is_complete =
+      changes.take_changes(has_child_process, add_entry) && changes.visit_changes(add_entry);
+  if (!is_complete || get_subprocess_tracer().find_violation())
+    outputs_.emplace(kUnknownOutputPath, host_hash_);
+}
+
 void PhaseTracker::update_outputs() {
+  add_subprocess_paths();
   std::erase_if(candidates_, [this](const auto& candidate) {
     const auto& [path, is_replaced] = candidate;
     struct stat status {};
@@ -78,7 +102,8 @@ void PhaseTracker::update_outputs() {
       return true;
     }
     // A renamed directory stands for the outputs in it.
-    if (!S_ISREG(status.st_mode) && !(S_ISDIR(status.st_mode) && has_entries(path))) return true;
+    const mode_t mode = status.st_mode;
+    if (!S_ISREG(mode) && !S_ISLNK(mode) && !(S_ISDIR(mode) && has_entries(path))) return true;
     // Fortran also opens its inputs for an update, and may write to such a file at any later time.
     if (!is_replaced && (status.st_size == 0 || is_unchanged_since_start(status))) return false;
     add_output(path, is_replaced);
@@ -113,19 +138,32 @@ void begin_phase_tracking() {
 void continue_phase_tracking(PhaseOutputs earlier_outputs) {
   if (tracker == nullptr) return;
   run_with_path_lock([&] { tracker->start_rank(std::move(earlier_outputs)); });
+  has_candidates = true;
   set_path_observer(track_path);
 }
 
 std::optional<PhaseOutputs> take_changed_phase_outputs() {
   std::optional<PhaseOutputs> outputs;
-  if (!has_candidates) return outputs;
+  if (tracker == nullptr || (!has_candidates && !get_subprocess_tracer().has_started()))
+    return outputs;
   run_with_path_lock([&] {
     const PhaseOutputs earlier_outputs = tracker->get_outputs();
     tracker->update_outputs();
     has_candidates = tracker->has_candidates();
-    if (tracker->get_outputs() != earlier_outputs) outputs = tracker->get_outputs();
+    if (tracker->take_due_report() || tracker->get_outputs() != earlier_outputs)
+      outputs = tracker->get_outputs();
   });
   return outputs;
+}
+
+SampleOutput select_phase_output(const PhaseOutputs& outputs) {
+  SampleOutput sample;
+  for (const auto& [path, host_hash] : outputs) {
+    const bool is_on_earlier_host = host_hash != tracker->get_host_hash();
+    if (sample.path.empty() || is_on_earlier_host) sample = {path, is_on_earlier_host};
+    if (is_on_earlier_host) break;
+  }
+  return sample;
 }
 
 std::optional<std::string> find_lost_phase_outputs() {

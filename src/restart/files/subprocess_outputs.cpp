@@ -39,7 +39,7 @@ std::shared_ptr<OutputCopy> create_copy(const OutputChanges::Change& change) {
 OutputChanges collect_subprocess_outputs() {
   OutputChanges result;
   const bool is_complete =
-      get_traced_changes().take_changes(has_child_process, [&](const PathEntry& entry) {
+      get_traced_changes().take_changes(has_child_process, [&](const PathEntry& entry, PathAccess) {
         const mode_t mode = entry.status.st_mode;
         const bool exists = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
         if (exists && is_standard_stream(entry.status)) return;

@@ -133,9 +133,18 @@ void record_inherited_files(int process_id) {
   });
 }
 
-bool is_read_only_open(long number, const SystemCallArguments& values) {
-  return (number == SYS_open || number == SYS_openat) &&
-         (values[number == SYS_open ? 1 : 2] & (O_ACCMODE | O_TRUNC)) == O_RDONLY;
+// Returns `update` if the call may create a lock file, and `replace` if its success leaves nothing
+// of an earlier file at the path.
+PathAccess get_recorded_access(long number, const SystemCallArguments& values, PathAccess access) {
+  if (number == SYS_open || number == SYS_openat) {
+    const long flags = values[number == SYS_open ? 1 : 2];
+    if ((flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY) return PathAccess::update;
+    return (flags & O_EXCL) != 0 ? PathAccess::replace : access;
+  }
+  const bool creates_entry = number == SYS_renameat2 || number == SYS_link ||
+                             number == SYS_linkat || number == SYS_symlink ||
+                             number == SYS_symlinkat;
+  return creates_entry ? PathAccess::replace : access;
 }
 
 // Whether an execution of the file gives privileges, which the kernel denies to a traced process.
@@ -351,8 +360,7 @@ void SubprocessTracer::check_call(int thread_id) {
     check_path(thread_id, argument.directory, *path, argument.access, argument.follows_link);
     if (!is_change) continue;
     record_change(thread_id, argument.directory, *path,
-                  is_read_only_open(number, values) ? PathAccess::update : argument.access,
-                  argument.follows_link);
+                  get_recorded_access(number, values, argument.access), argument.follows_link);
   }
 }
 

@@ -41,6 +41,7 @@ class SubprocessTracer {
   void attach_calling_process();
   // Returns what a subprocess has done outside the classes of paths, or why that is unknown.
   std::optional<FixedMessage> find_violation() const;
+  bool has_started() const { return tracer_id_ != 0; }
   // In a restored process, which has no tracer.
   void reset_state();
 

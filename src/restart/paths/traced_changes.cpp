@@ -57,23 +57,28 @@ void TracedChanges::add_entry(const PathEntry& entry, PathAccess access) {
   is_locked_ = false;
 }
 
+bool TracedChanges::visit_changes(const Visitor& visit) const {
+  for (size_t offset = 0, size = storage_.size; offset < size;) {
+    EntryHeader header;
+    std::memcpy(&header, &storage_.entries[offset], sizeof header);
+    PathEntry entry{.path = &storage_.entries[offset + sizeof header], .is_target = true};
+    offset += sizeof header + entry.path.size() + 1;
+    call_kernel(SYS_lstat, entry.path.data(), &entry.status);
+    entry.existing_size = entry.path.rfind('/');
+    // Programs create their lock files with O_RDWR or O_RDONLY, and leave them empty.
+    const bool is_lock_file = header.access == PathAccess::update && header.version.size == 0 &&
+                              S_ISREG(entry.status.st_mode) && entry.status.st_size == 0;
+    if (get_file_version(entry.status) != header.version && !is_lock_file)
+      visit(entry, header.access);
+  }
+  return storage_.has_overflowed == 0;
+}
+
 bool TracedChanges::take_changes(bool (*may_be_writing)(), const Visitor& visit) {
   if (is_empty() || is_locked_.exchange(true)) return true;
   bool is_complete = true;
   if (!may_be_writing()) {
-    for (size_t offset = 0; offset < storage_.size;) {
-      EntryHeader header;
-      std::memcpy(&header, &storage_.entries[offset], sizeof header);
-      PathEntry entry{.path = &storage_.entries[offset + sizeof header], .is_target = true};
-      offset += sizeof header + entry.path.size() + 1;
-      call_kernel(SYS_lstat, entry.path.data(), &entry.status);
-      entry.existing_size = entry.path.rfind('/');
-      // Programs create their lock files with O_RDWR or O_RDONLY, and leave them empty.
-      const bool is_lock_file = header.access == PathAccess::update && header.version.size == 0 &&
-                                S_ISREG(entry.status.st_mode) && entry.status.st_size == 0;
-      if (get_file_version(entry.status) != header.version && !is_lock_file) visit(entry);
-    }
-    is_complete = storage_.has_overflowed == 0;
+    is_complete = visit_changes(visit);
     clear_entries();
   }
   is_locked_ = false;

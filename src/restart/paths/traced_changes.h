@@ -20,10 +20,12 @@ class TracedChanges {
   void add_entry(const PathEntry& entry, PathAccess access);
   bool is_empty() const { return storage_.size == 0; }
 
-  using Visitor = std::function<void(const PathEntry& entry)>;
-  // Calls `visit` with the present entry of each changed path, and forgets all paths. It does
-  // nothing if `may_be_writing` says that a traced process may still be inside a call. Returns
-  // false if some paths have had no room.
+  using Visitor = std::function<void(const PathEntry& entry, PathAccess access)>;
+  // Calls `visit` with the present entry of each changed path, while the tracer may add more.
+  // Returns false if some paths have had no room.
+  [[nodiscard]] bool visit_changes(const Visitor& visit) const;
+  // Calls visit_changes(), and forgets all paths. It does nothing if `may_be_writing` says that a
+  // traced process may still be inside a call.
   [[nodiscard]] bool take_changes(bool (*may_be_writing)(), const Visitor& visit);
   // For a process that cannot compare the paths, because they are on another host.
   void clear_entries() { storage_.size = storage_.has_overflowed = 0; }
@@ -34,8 +36,8 @@ class TracedChanges {
 
  private:
   struct Storage {
-    uint64_t size = 0;
-    uint64_t has_overflowed = 0;
+    std::atomic<uint64_t> size = 0;
+    std::atomic<uint64_t> has_overflowed = 0;
     std::array<char, size_t{4} << 20> entries{};
   };
 

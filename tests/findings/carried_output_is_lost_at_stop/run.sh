@@ -4,36 +4,18 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/own_disks.sh"
 build_program "$source_directory/program.c"
+host_list=127.0.0.1,127.0.0.2,127.0.0.3
 
-# Usage: start_hosts [OPTION...]
-start_hosts() {
-  local index
-  for index in 0 1 2; do
-    unshare --mount sh -c 'mount --bind "boot-id-$0" /proc/sys/kernel/random/boot_id && mount --bind "disk-$0" local && exec "$@"' \
-      "$index" setsid tidemark node --hosts 127.0.0.1,127.0.0.2,127.0.0.3 --node-index "$index" --run-directory run \
-      --snapshot-directory snapshots "$@" -- ./program </dev/null >>job.log 2>&1 &
-    process_ids+=($!)
-  done
-}
-
-wait_for_hosts() {
-  wait "${process_ids[0]}"
-  job_status=$?
-  wait "${process_ids[@]:1}"
-  process_ids=()
-}
-
-start_hosts
+start_hosts --snapshot-directory snapshots -- ./program
 wait_until_healthy 3
 wait_until 20 test -s disk-1/result || finish_test 2 "NOT REACHED: no output"
-mount -t tmpfs none disk-1
-kill_node 1
+destroy_host 1
 wait_until_healthy 2
 if [[ $mode != control ]]; then
   timeout 30 tidemark snapshot --stop --run-directory run || { cat job.log; finish_test 2 "NOT REACHED: no snapshot"; }
   wait_for_hosts
   echo "the stopped job has ended with $job_status"
-  start_hosts --resume snapshots
+  start_hosts --snapshot-directory snapshots --resume snapshots -- ./program
 fi
 touch stop
 wait_for_hosts
