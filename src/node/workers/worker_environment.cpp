@@ -69,15 +69,24 @@ bool is_thread_binding_requested() {
   return std::getenv("OMP_PLACES") != nullptr;
 }
 
-// Returns whether RestartOptions::get_scratch_path() exists.
-bool create_scratch_directory(const RestartOptions& options, Rank rank) {
-  if (options.scratch_root.empty()) return false;
-  const std::string directory = fmt::format("{}/{}", options.scratch_root, to_index(rank));
-  const std::string path = options.get_scratch_path(to_index(rank));
+// mkdir() blocks on a frozen file system, even if the directory exists.
+bool create_private_directory(const std::string& path) {
   struct stat status {};
-  // mkdir() blocks on a frozen file system, even if the directory exists.
-  return (::lstat(directory.c_str(), &status) == 0 || ::mkdir(directory.c_str(), S_IRWXU) == 0) &&
-         (::lstat(path.c_str(), &status) == 0 || ::symlink(directory.c_str(), path.c_str()) == 0);
+  return ::lstat(path.c_str(), &status) == 0 || ::mkdir(path.c_str(), S_IRWXU) == 0;
+}
+
+// Creates RestartOptions::get_scratch_path(), and returns the rank's TMPDIR.
+std::optional<std::string> create_scratch_directory(const RestartOptions& options, Rank rank) {
+  const std::string directory = fmt::format("{}/{}", options.scratch_root, to_index(rank));
+  if (options.scratch_root.empty() || !create_private_directory(directory)) return std::nullopt;
+  if (options.scratch_link_root.empty()) return directory;
+  const std::string link = options.get_scratch_path(to_index(rank));
+  struct stat status {};
+  if (::lstat(link.c_str(), &status) != 0 && ::symlink(directory.c_str(), link.c_str()) != 0)
+    return std::nullopt;
+  // TMPDIR is not the link itself, which `cp -r`, `tar` and `rm -r` would not follow.
+  const std::string path = fmt::format("{}/{}", link, to_index(rank));
+  return create_private_directory(path) ? std::optional(path) : std::nullopt;
 }
 
 }  // namespace
@@ -167,8 +176,8 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   if (options.restart.mode == RestartMode::automatic)
     variables.push_back(fmt::format("{}=1", kAutomaticRestartVariable));
   // A restore rebuilds the directory that its checkpoint names.
-  if (!is_replay && create_scratch_directory(options.restart, rank))
-    variables.push_back("TMPDIR=" + options.restart.get_scratch_path(to_index(rank)));
+  if (const auto path = is_replay ? std::nullopt : create_scratch_directory(options.restart, rank))
+    variables.push_back("TMPDIR=" + *path);
   std::ranges::move(list_library_variables(start.core_count), std::back_inserter(variables));
   if (!is_thread_binding_requested()) return;
   // An OpenMP runtime binds its threads to the first cores of the process's mask.

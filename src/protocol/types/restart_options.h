@@ -49,7 +49,7 @@ struct RestartOptions {
   std::vector<std::string> common_directories;
   // The parent of the ranks' private TMPDIR, which each node sets. If it is empty, they have none.
   std::string scratch_root;
-  // If it is not empty, each TMPDIR is a symbolic link in this directory.
+  // If it is not empty, each TMPDIR is below a symbolic link in this directory.
   std::string scratch_link_root;
   // The text of --restore-prefix; see resolve_restore_prefix().
   std::string restore_prefix;
@@ -70,7 +70,7 @@ struct RestartOptions {
                   scratch_root, scratch_link_root, restore_prefix, openmp, has_exclusive_pages,
                   has_unconfirmed_acquires, has_early_release)
 
-  // Returns an empty path if the rank with `rank_index` has no private TMPDIR.
+  // Returns the private TMPDIR of the rank with `rank_index`, the link above it, or an empty path.
   std::string get_scratch_path(uint32_t rank_index) const {
     const std::string& root = scratch_link_root.empty() ? scratch_root : scratch_link_root;
     return root.empty() ? "" : root + '/' + std::to_string(rank_index);

@@ -10,7 +10,7 @@ namespace tidemark {
 
 // These two are null if the rank has none. Never destroyed: exit handlers make system calls too.
 inline constinit const std::string* scratch_root = nullptr;
-// The symbolic link to the root that the program has as its TMPDIR. Only a root with one can move.
+// The symbolic link to the root on the way to the program's TMPDIR. Only a root with one can move.
 inline constinit const std::string* scratch_link = nullptr;
 
 // The last two names of `root`, which its link and each of its locations have in common.
