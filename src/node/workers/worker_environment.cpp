@@ -77,7 +77,7 @@ bool create_private_directory(const std::string& path) {
 
 // Creates RestartOptions::get_scratch_path(), and returns the rank's TMPDIR.
 std::optional<std::string> create_scratch_directory(const RestartOptions& options, Rank rank) {
-  const std::string directory = fmt::format("{}/{}", options.scratch_root, to_index(rank));
+  std::string directory = fmt::format("{}/{}", options.scratch_root, to_index(rank));
   if (options.scratch_root.empty() || !create_private_directory(directory)) return std::nullopt;
   if (options.scratch_link_root.empty()) return directory;
   const std::string link = options.get_scratch_path(to_index(rank));
