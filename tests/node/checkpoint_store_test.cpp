@@ -9,6 +9,7 @@
 
 #include "channel/unnamed_file.h"
 #include "common/files.h"
+#include "common/subprocess.h"
 #include "node/checkpoints/file_delta.h"
 
 namespace tidemark {
@@ -268,6 +269,35 @@ TEST_F(CheckpointStoreTest, FullDiskKeepsTheStoredCheckpointAndAllItsInputs) {
   EXPECT_TRUE(read_text(files.log) == expected);
   EXPECT_EQ(read_text(files.checkpoint).substr(3), "image");
   EXPECT_THAT(failed_shards_, testing::ElementsAre(kShard));
+}
+
+TEST_F(CheckpointStoreTest, CheckpointWithFewInputsTakesOneDescriptor) {
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  store_.open_checkpoint(kShard, kOlder);
+  open_files(kOlder);
+  const auto initial_count = count_descriptors();
+  store_.open_checkpoint(kShard, kNewer);
+  EXPECT_EQ(read_text(open_files(kNewer).log), "");
+  store_.store_inputs(kShard, to_bytes("input"));
+  EXPECT_EQ(count_descriptors(), initial_count + 1);
+  EXPECT_EQ(read_text(open_files(kNewer).log), "input");
+}
+
+TEST_F(CheckpointStoreTest, CheckpointsLeaveDescriptorsForTheSearchOfProcesses) {
+  constexpr uint32_t kLimit = 200;
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit lowered_limit{kLimit, limit.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &lowered_limit), 0);
+  for (uint32_t index = 0; index < kLimit; ++index) store_.open_checkpoint(ShardId{index}, kOlder);
+  open_files(kOlder);
+  EXPECT_THAT(store_.get_error(ShardId{kLimit - 1}), HasSubstr("Too many open files"));
+  std::vector<pid_t> process_ids;
+  EXPECT_NO_THROW(process_ids = list_process_tree_ids(::getpid()));
+  EXPECT_THAT(process_ids, testing::Contains(::getpid()));
+  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 TEST_F(CheckpointStoreTest, FilesInMemoryHaveABound) {

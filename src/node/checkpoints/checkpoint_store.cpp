@@ -10,6 +10,7 @@
 #include "common/files.h"
 #include "common/serialization.h"
 #include "node/checkpoints/chunked_file.h"
+#include "node/checkpoints/descriptor_reserve.h"
 #include "node/checkpoints/file_delta.h"
 #include "restart/image/process_image.h"
 
@@ -19,12 +20,21 @@ namespace {
 // Smaller inputs are collected, so that a commit does not wake the disk thread.
 constexpr size_t kInputBufferSize = size_t{64} << 10;
 
+StoredFile create_stored_file(const std::string& directory) {
+  check_descriptor_reserve();
+  return {create_unnamed_file(directory)};
+}
+
 }  // namespace
 
 // Only the disk thread accesses these.
 struct CheckpointStore::Files {
+  // The log's file is created at its first use, which a pending checkpoint usually does not reach.
+  // All ranks of a node may have one at once, and each file takes a descriptor.
   StoredFile& get_file(CheckpointFile file) {
-    return file == CheckpointFile::image ? checkpoint.get_file() : log;
+    if (file == CheckpointFile::image) return checkpoint.get_file();
+    if (log.descriptor.get() < 0) log = create_stored_file(directory);
+    return log;
   }
 
   BaseReader get_base_reader() const {
@@ -40,11 +50,13 @@ struct CheckpointStore::Files {
 
   // Keeps `bytes` in memory if this or an earlier call fails to write them. Returns the first
   // error.
-  std::optional<std::string> append_inputs(uint64_t offset, const Bytes& bytes,
-                                           const std::string& directory) {
+  std::optional<std::string> append_inputs(uint64_t offset, const Bytes& bytes) {
     if (bytes.empty()) return std::nullopt;
     try {
-      if (unwritten_inputs.empty()) return log.write_at(offset, bytes, directory), std::nullopt;
+      if (unwritten_inputs.empty()) {
+        get_file(CheckpointFile::input_log).write_at(offset, bytes, directory);
+        return std::nullopt;
+      }
     } catch (const std::exception& write_error) {
       unwritten_inputs[offset] = bytes;
       return write_error.what();
@@ -54,9 +66,9 @@ struct CheckpointStore::Files {
   }
 
   FileDescriptor open_log() const {
-    if (unwritten_inputs.empty()) return log.open_again();
+    if (unwritten_inputs.empty() && log.descriptor.get() >= 0) return log.open_again();
     StoredFile copy{create_memory_file("tidemark-input-log", 0)};
-    const uint64_t written_size = unwritten_inputs.begin()->first;
+    const uint64_t written_size = unwritten_inputs.empty() ? 0 : unwritten_inputs.begin()->first;
     for (uint64_t offset = 0; offset < written_size; offset += kInputBufferSize) {
       const size_t size = std::min<uint64_t>(kInputBufferSize, written_size - offset);
       copy.write_at(offset, log.read_cached(offset, size), "memory");
@@ -65,6 +77,7 @@ struct CheckpointStore::Files {
     return copy.open_again();
   }
 
+  std::string directory;
   ChunkedFile checkpoint;
   bool has_file_of_base = false;
   // It exists once a newer checkpoint has used this one as its base.
@@ -179,8 +192,8 @@ void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint,
     return;
   }
   run_task(shard, checkpoint, [directory = options_.directory](Files& files) {
-    files.checkpoint.get_file() = {create_unnamed_file(directory)};
-    files.log = {create_unnamed_file(directory)};
+    files.directory = directory;
+    files.checkpoint.get_file() = create_stored_file(directory);
   });
 }
 
@@ -303,13 +316,13 @@ void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
   if (stored.is_incomplete) return;
   run_task(
       address.shard, address.checkpoint,
-      [directory = options_.directory, address, offset, is_image, base, delta = *delta,
+      [address, offset, is_image, base, delta = *delta,
        bytes = std::move(bytes)](Files& files) mutable {
         if (delta.shared_size) files.share_file(*base);
         if (base) bytes = delta.decode_bytes(base->get_base_reader());
         // A backup that could not restore the checkpoint says so while the rank is healthy.
         if (is_image && offset == 0) check_image_processor(bytes.get_view());
-        files.get_file(address.file).write_at(offset, bytes, directory);
+        files.get_file(address.file).write_at(offset, bytes, files.directory);
       },
       std::move(on_stored));
 }
@@ -358,10 +371,9 @@ void CheckpointStore::write_inputs(ShardId shard, const Bytes& last_bytes) {
     const auto error = std::make_shared<std::optional<std::string>>();
     run_task(
         shard, checkpoint,
-        [directory = options_.directory, buffered, last_bytes, error,
-         offset = stored.log_size - size](Files& files) mutable {
+        [buffered, last_bytes, error, offset = stored.log_size - size](Files& files) mutable {
           for (const Bytes& bytes : {buffered, last_bytes}) {
-            if (auto reason = files.append_inputs(offset, bytes, directory)) *error = reason;
+            if (auto reason = files.append_inputs(offset, bytes)) *error = reason;
             offset += bytes.size();
           }
         },
@@ -403,6 +415,7 @@ void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
     ReplayFiles files{.error = stored.is_incomplete ? shard_error : stored.files->error};
     try {
       if (files.error.empty()) {
+        check_descriptor_reserve();
         ChunkedFile& image = stored.files->checkpoint;
         const bool is_mapped = access == CheckpointAccess::mapped;
         files = {is_mapped ? image.get_file().open_again()

@@ -10,11 +10,11 @@
 namespace tidemark {
 namespace {
 
-// Event loops, listeners, locks and the node's own files.
+// Event loops, listeners, locks and the node's own files, and check_descriptor_reserve().
 constexpr uint64_t kFixedCount = 64;
-// Two sockets, four pipes, the staging arena and the view.
+// Two sockets, two pipes and two more under a wrapper, the staging arena and the view.
 constexpr uint64_t kCountPerRank = 8;
-// The image and the input log of the selected checkpoint, and of a pending one.
+// The image and the input log of the selected checkpoint, and of a pending one with many inputs.
 constexpr uint64_t kCountPerShard = 4;
 // Two control connections, and two bulk streams in each direction.
 constexpr uint64_t kCountPerPeer = 6;

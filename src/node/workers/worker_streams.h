@@ -27,6 +27,11 @@ class WorkerStreams {
   void start_repetition();
   // See kPipeInodesVariable and kProgramPipesVariable.
   void add_environment_entries(std::vector<std::string>& entries) const;
+  // For a program that is the node's own child, and has initialized. Frees two descriptors.
+  void close_unused_program_pipes() {
+    output_->close_unused_program_pipe();
+    error_->close_unused_program_pipe();
+  }
   // No replay will repeat the incomplete lines, so the destructor has them written.
   void record_missing_protection() { has_replays_ = false; }
   // The positions of the worker's next read and writes.

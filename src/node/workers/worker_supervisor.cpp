@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "channel/setup_announcer.h"
+#include "node/checkpoints/descriptor_reserve.h"
 #include "node/workers/process_launcher.h"
 
 namespace tidemark {
@@ -55,6 +56,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     settings.replay->has_consumed_input = start.snapshot_streams->input != 0;
   }
   try {
+    check_descriptor_reserve();
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
     worker.streams = std::make_unique<WorkerStreams>(
         io_context_, options_, output_, rank, start, std::bind_front(handlers_.on_error, 1),
@@ -239,6 +241,8 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     if (FileDescriptor view = worker.channel->take_view_file(); view.get() >= 0) {
       handlers_.on_view_file(rank, std::move(view));
     }
+    if (get_program_id(rank) == worker.process->get_process_id())
+      streams.close_unused_program_pipes();
     worker.watchdog.reset();
     worker.storage_waits.reset();
     if (worker.is_restart) {
