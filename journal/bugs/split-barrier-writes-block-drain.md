@@ -10,4 +10,4 @@ Finding: `split_barrier_writes_block_drain`. Found by the tester of clients and 
 
 **Left, computed.** If the step takes over 100 s, the expiries are used up before the barrier.
 
-**Test.** The finding.
+**Test.** The finding. The fix caused [a regression](drain-of-task-queue.md), whose repair changed when a hold is postponed.

@@ -17,4 +17,4 @@ cancels a contended one that has no timeout. The worker takes its checkpoint, an
 A waiter that has written or acquired since its last commit still moves only after its release.
 
 **A lead, not examined.** The tester of drains, a model, drained one of five nodes with ten ranks that use only locks: each takes one of three outer locks, and then holds a common
-lock for 0.7 s. Of about 20 drains, 2 were neither done nor refused after 25 to 35 s. The probable cause is the delays of 20, 80 and 180 s in `postpone_holds`.
+lock for 0.7 s. Of about 20 drains, 2 were neither done nor refused after 25 to 35 s. The probable cause is the delays of 20, 80 and 180 s in `postpone_holds`; see [the drain of a task queue](drain-of-task-queue.md).

@@ -12,6 +12,7 @@ constexpr unsigned kFirstHoldTickCount = 10;
 constexpr unsigned kMaxExpiryCount = 4;
 // Times the square of the number of expiries, for a job that may have stopped using barriers.
 constexpr unsigned kFirstFreeTickCount = 200;
+constexpr unsigned kLastFreeTickCount = 1800;
 // A healthy job must not wait longer for a membership store that is down. If the store moves the
 // ranks later, they replay like failed ones.
 constexpr unsigned kConfirmedHoldTickCount = 300;
@@ -182,15 +183,37 @@ void RankMoves::release_holds() {
   busy_tick_count_ = idle_tick_count_ = 0;
 }
 
-// Another moving rank may be able to take its checkpoint only when that barrier completes.
-void RankMoves::postpone_holds() {
+bool RankMoves::awaits_barrier() const {
+  return std::ranges::any_of(moves_, [this](const auto& entry) {
+    return checkpoints_.is_hold_requested(entry.first) && is_in_barrier(entry.first);
+  });
+}
+
+bool RankMoves::postpone_holds(unsigned tick_count) {
+  bool has_postponed = false;
   for (auto& [rank, move] : moves_) {
     const uint64_t arrival_count = get_replica(rank).get_record().barrier_count;
-    if (!checkpoints_.has_hold(rank) || arrival_count == 0 || arrival_count > node_.barrier_count)
-      continue;
-    move.free_tick_count = kFirstFreeTickCount * expiry_count_ * expiry_count_;
+    if (!checkpoints_.has_hold(rank) || arrival_count == 0 || is_in_barrier(rank)) continue;
+    move.free_tick_count = tick_count;
     move.next_arrival_count = arrival_count + 1;
+    has_postponed = true;
   }
+  return has_postponed;
+}
+
+// A rank that runs on to a barrier is not held when the others take their checkpoints, and the job
+// may have no further barrier. So it does that only for a local rank that awaits one, or when all
+// timeouts have expired, because a rank of another node may await one too.
+void RankMoves::expire_holds(Rank held_rank) {
+  if (++expiry_count_ < kMaxExpiryCount) {
+    if (awaits_barrier()) postpone_holds(kFirstFreeTickCount * expiry_count_ * expiry_count_);
+  } else if (!std::exchange(is_second_attempt_, true) && postpone_holds(kLastFreeTickCount)) {
+    expiry_count_ = 0;
+  } else {
+    return cancel_moves(held_rank,
+                        "the other moving ranks took no checkpoint while it waited at its own");
+  }
+  release_holds();
 }
 
 void RankMoves::schedule_tick() {
@@ -202,10 +225,15 @@ void RankMoves::schedule_tick() {
 
 void RankMoves::handle_tick() {
   is_tick_scheduled_ = false;
+  // The free ranks join one that has needed no barrier for its checkpoint.
+  const bool is_awaited =
+      !awaits_barrier() && std::ranges::any_of(moves_, [this](const auto& entry) {
+        return checkpoints_.has_hold(entry.first) && !is_in_barrier(entry.first);
+      });
   bool has_free_rank = false;
   for (auto& [rank, move] : moves_) {
     if (move.free_tick_count == 0) continue;
-    --move.free_tick_count;
+    move.free_tick_count = is_awaited ? 0 : move.free_tick_count - 1;
     has_free_rank = true;
   }
   if (has_free_rank) handle_rank_change();
@@ -229,13 +257,7 @@ void RankMoves::handle_tick() {
                                       ? kConfirmedHoldTickCount
                                       : (kFirstHoldTickCount << expiry_count_) + busy_tick_count_;
   if (idle_tick_count_ < max_tick_count) return schedule_tick();
-  if (phase_ == Phase::preparing && ++expiry_count_ == kMaxExpiryCount) {
-    cancel_moves(*held_rank,
-                 "the other moving ranks took no checkpoint while it waited at its own");
-  } else {
-    if (phase_ == Phase::preparing) postpone_holds();
-    release_holds();
-  }
+  phase_ == Phase::preparing ? expire_holds(*held_rank) : release_holds();
   handle_rank_change();
 }
 

@@ -57,8 +57,16 @@ class RankMoves {
   MoveReadiness advance_trial(Move& move, const MoveTrialSubject& subject);
   void cancel_moves(Rank rank, const std::string& reason);
   void release_holds();
-  // Lets the ranks whose holds expire outside a barrier reach the next one.
-  void postpone_holds();
+  // Whether the rank has arrived at a barrier that has not completed.
+  bool is_in_barrier(Rank rank) const {
+    return get_replica(rank).get_record().barrier_count > node_.barrier_count;
+  }
+  // Whether a local moving rank without a hold may take its checkpoint only after that barrier.
+  bool awaits_barrier() const;
+  // Lets the ranks whose holds expire outside a barrier reach the next one. Returns whether there
+  // is such a rank.
+  bool postpone_holds(unsigned tick_count);
+  void expire_holds(Rank held_rank);
   void schedule_tick();
   void handle_tick();
 
@@ -81,6 +89,8 @@ class RankMoves {
   unsigned busy_tick_count_ = 0;
   unsigned idle_tick_count_ = 0;
   unsigned expiry_count_ = 0;
+  // Whether `expiry_count_` has started again, for a barrier that another node's rank may await.
+  bool is_second_attempt_ = false;
 
   // The state of a target.
   std::map<Rank, std::shared_ptr<void>> running_trials_;
