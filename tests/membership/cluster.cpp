@@ -526,8 +526,11 @@ bool Cluster::has_lease(uint32_t index) const {
 }
 
 bool Cluster::refuses_copies(const Configuration& configuration, NodeId node) const {
-  return options_.small_nodes.contains(to_index(node)) &&
-         can_refuse_copies(options_.layout, configuration, node);
+  if (!options_.small_nodes.contains(to_index(node))) return false;
+  const uint64_t shard_count =
+      count_loads(options_.layout, configuration)[to_index(node)].shard_count;
+  return (options_.small_node_shard_count == 0 || shard_count > options_.small_node_shard_count) &&
+         can_refuse_copies(options_.layout, configuration, node, /*has_low_limit=*/true);
 }
 
 void Cluster::verify_fencing(const JobRecord& record) const {

@@ -27,6 +27,8 @@ struct ClusterOptions {
   std::string move_obstacle;
   // These nodes refuse all joining replicas that they may.
   std::set<uint32_t> small_nodes;
+  // Unless it is 0, they accept up to this many shards.
+  uint64_t small_node_shard_count = 0;
 };
 
 enum class StoreState { available, failing, hung, delaying_swaps, restoring };

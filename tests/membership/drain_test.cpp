@@ -160,6 +160,53 @@ TEST(Drain, SpareWithoutMemoryGetsNoReplicaAfterACrash) {
   }
 }
 
+TEST(Drain, SpareWithoutMemoryLeavesAJobThatThenHasTwoCopies) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    auto options = create_options(create_layout(4, 3, 3, 1, seed % 2 == 0 ? UINT32_MAX : 1), seed);
+    options.small_nodes = {3};
+    Cluster cluster(options);
+    cluster.start_job();
+    cluster.kill_node(seed % 3);
+    cluster.run_for(600s);
+    EXPECT_THAT(cluster.get_warnings(), testing::Contains(HasSubstr("it lacks the memory")));
+    for (const InstalledRecord& installed : cluster.get_records()) {
+      const Configuration& configuration = installed.record->configuration;
+      EXPECT_EQ(configuration.state, JobState::active);
+      for (const ShardPlacement& shard : configuration.shards)
+        EXPECT_THAT(shard.replicas, testing::Not(testing::Contains(Replica{NodeId{3}, true})));
+    }
+    // The spare's attempts to join become rarer.
+    EXPECT_LT(cluster.get_records().size(), 60);
+  }
+}
+
+TEST(Drain, OtherNodesGetTheCopiesThatASmallNodeRefuses) {
+  size_t redirection_count = 0;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    const uint32_t replica_count = 2 + seed % 2;
+    auto options = create_options(create_layout(8, 6, replica_count, 2, 1), seed);
+    options.small_nodes = {6, 7};
+    options.small_node_shard_count = replica_count;
+    Cluster cluster(options);
+    cluster.start_job();
+    for (uint32_t index = 0; index < 3; ++index) {
+      cluster.kill_node((seed / 2 + index * (1 + seed / 12 % 2)) % 6);
+      cluster.run_for(60s);
+      ASSERT_TRUE(cluster.run_until([&] { return cluster.is_settled(); }, 120s));
+      const Configuration& configuration = cluster.get_configuration();
+      EXPECT_FALSE(has_missing_copies(options.layout, configuration));
+      for (const uint32_t node : options.small_nodes)
+        EXPECT_LE(count_loads(options.layout, configuration)[node].shard_count, replica_count);
+    }
+    redirection_count += std::ranges::count_if(cluster.get_warnings(), [](const std::string& text) {
+      return text.find("other nodes get the missing copies") != std::string::npos;
+    });
+  }
+  EXPECT_GT(redirection_count, 20);
+}
+
 // Two nodes would need the memory for 8 replicas each.
 TEST(Drain, SimultaneousRequestsLeaveMemoryForAllShards) {
   const auto options = create_options(create_layout(8, 8));

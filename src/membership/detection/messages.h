@@ -110,7 +110,7 @@ struct LargeProbe {
 
 // `exited` stands for ExitEvidence::proof, and `closed` for ExitEvidence::fin. With `failed_start`,
 // a node asks for its own eviction, because it cannot start a rank. With `lacks_memory` it does so
-// because it cannot hold its joining replicas.
+// because it cannot hold its replicas.
 enum class EvictionCause : uint8_t {
   exited,
   timeout,
@@ -206,7 +206,7 @@ struct ChangeRequest {
   std::vector<DrainRequest> drains;
   // Why `can_move_ranks` is false, if that is known.
   std::string move_obstacle;
-  // Why the sender cannot hold its joining replicas, which no shard needs for its number of copies.
+  // Why the sender cannot hold its joining replicas; see RefusalRemedy.
   std::optional<std::string> copy_refusal;
 
   size_t get_item_count() const {

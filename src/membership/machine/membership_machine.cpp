@@ -452,7 +452,8 @@ void MembershipMachine::advance_member() {
     assessment.evictions.push_back({view_.get_node(), EvictionCause::failed_start});
   }
   if (refused_epoch_ == configuration.epoch) {
-    if (has_missing_copies(view_.options.layout, configuration)) {
+    if (select_refusal_remedy(view_.options.layout, configuration, view_.get_node()) ==
+        RefusalRemedy::evict_node) {
       assessment.evictions.push_back({view_.get_node(), EvictionCause::lacks_memory});
     } else {
       assessment.copy_refusal = copy_refusal_;

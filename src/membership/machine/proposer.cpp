@@ -116,6 +116,9 @@ void Proposer::handle_record() {
   confirmations_ = {{view_.get_node(), {}}};
   awaited_nodes_.clear();
   is_balance_verified_ = false;
+  if (!full_nodes_.empty() &&
+      !has_missing_copies(view_.options.layout, view_.record->configuration))
+    full_nodes_.clear();
   if (view_.record->configuration.epoch != Epoch{1}) change_time_ = view_.now;
   for (const auto& [node, history] : view_.record->evictions) {
     if (view_.get_incarnation(node) == 0) {
@@ -142,16 +145,9 @@ std::optional<JobRecord> Proposer::plan_record() {
   remove_expired_requests();
   awaited_nodes_.clear();
   const Configuration& current = view_.record->configuration;
-  if (result_) {
-    Configuration ended = current;
-    ended.epoch = get_next(current.epoch);
-    ended.state = JobState::ended;
-    ended.exit_status = result_->exit_status;
-    ended.reason = result_->reason;
-    return view_.create_successor(std::move(ended));
-  }
+  if (result_) return plan_end(*result_);
   for (const auto& [origin, request] : requests_) {
-    if (request.value.copy_refusal) return plan_refusal(*request.value.copy_refusal);
+    if (request.value.copy_refusal) return plan_refusal(origin, *request.value.copy_refusal);
   }
   // Any other successor would discard the finished copies.
   for (const auto& [origin, request] : requests_) {
@@ -170,6 +166,15 @@ std::optional<JobRecord> Proposer::plan_record() {
   if (auto record = plan_requested_drain()) return record;
   if (auto record = plan_requested_withdrawal()) return record;
   return plan_rebalancing();
+}
+
+JobRecord Proposer::plan_end(const JobResult& result) const {
+  Configuration ended = view_.record->configuration;
+  ended.epoch = get_next(ended.epoch);
+  ended.state = JobState::ended;
+  ended.exit_status = result.exit_status;
+  ended.reason = result.reason;
+  return view_.create_successor(std::move(ended));
 }
 
 JobRecord Proposer::plan_suspension_record(const std::vector<NodeId>& suspects) const {

@@ -44,6 +44,7 @@ class Proposer {
   bool may_precede_host_failure(const Eviction& eviction) const;
   bool is_change_due() const;
   void add_evictions(MembershipChange& change, std::vector<std::string>& reasons) const;
+  JobRecord plan_end(const JobResult& result) const;
   JobRecord plan_suspension_record(const std::vector<NodeId>& suspects) const;
   // Sets `awaited_nodes_`, and asks them to confirm the epoch and the end of the suspects' leases.
   void request_confirmations(const std::vector<NodeId>& suspects);
@@ -59,8 +60,8 @@ class Proposer {
                                                  std::vector<std::string> reasons) const;
   bool must_wait_for_store() const;
   JobRecord plan_completion(const ChangeRequest& request) const;
-  // Cancels the epoch's copies, which a node has refused for `reason`.
-  JobRecord plan_refusal(const std::string& reason) const;
+  // Cancels or redirects the epoch's copies, which `node` has refused for `reason`.
+  JobRecord plan_refusal(NodeId node, const std::string& reason);
   // `record` has a configuration without the moves that the view's record has planned.
   void record_cancellation(JobRecord& record, const std::string& obstacle) const;
   // `record` has a configuration without the nodes. Returns a part of its reason.
@@ -87,6 +88,8 @@ class Proposer {
   // For each member that has confirmed the epoch, the nodes whose leases it has ended.
   std::map<NodeId, std::set<NodeId>> confirmations_;
   std::vector<NodeId> awaited_nodes_;
+  // The nodes that have refused copies since a shard has been lacking one.
+  std::set<NodeId> full_nodes_;
   Duration revocation_time_ = kDistantPast;
   // When no request could extend the running drain.
   Duration failed_drain_check_time_ = kDistantPast;

@@ -113,13 +113,25 @@ std::optional<JobRecord> Proposer::plan_requested_drain() {
   return record;
 }
 
-JobRecord Proposer::plan_refusal(const std::string& reason) const {
+JobRecord Proposer::plan_refusal(NodeId node, const std::string& reason) {
+  const JobLayout& layout = view_.options.layout;
   const Configuration& current = view_.record->configuration;
-  JobRecord record = view_.create_successor(plan_cancelled_copies(current));
+  const bool are_copies_required = has_missing_copies(layout, current);
+  if (are_copies_required) full_nodes_.insert(node);
+  std::optional<Configuration> next = are_copies_required
+                                          ? plan_redirected_copies(layout, current, full_nodes_)
+                                          : plan_cancelled_copies(current);
+  if (!next) return plan_end({1, reason + ", and no other machine can take them"});
+  JobRecord record = view_.create_successor(std::move(*next));
   record.configuration.is_degraded = current.is_degraded;
   record.configuration.reason = reason;
   record.has_failed_link = view_.record->has_failed_link;
-  record_cancellation(record, reason);
+  if (are_copies_required) {
+    record.configuration.reason += "; other nodes get the missing copies";
+    record.could_move_ranks = false;
+  } else {
+    record_cancellation(record, reason);
+  }
   return record;
 }
 

@@ -188,7 +188,8 @@ class BackupPlacer {
     // On a link that is already used, the metadata adds no pair of nodes whose loss ends the job.
     if (is_metadata(shard)) {
       for (const auto& [node, count] : get_load(primary).backup_peers) {
-        if (!topology_.contains_machine_of(target_[shard], node) &&
+        if (std::ranges::binary_search(topology_.get_nodes(), node) &&
+            !topology_.contains_machine_of(target_[shard], node) &&
             !stays_in_one_domain(shard, node))
           return node;
       }

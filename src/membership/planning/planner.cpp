@@ -20,6 +20,18 @@ size_t count_copies(const ShardPlacement& shard) {
                        [](const Replica& replica) { return replica.is_in_sync; });
 }
 
+bool has_replica(const Configuration& configuration, const Replica& replica) {
+  return std::ranges::any_of(configuration.shards, [&](const ShardPlacement& shard) {
+    return std::ranges::count(shard.replicas, replica) != 0;
+  });
+}
+
+bool can_hold_all_copies(const JobLayout& layout, const Configuration& configuration,
+                         const std::set<NodeId>& excluded_nodes) {
+  return Topology(layout, configuration.members, excluded_nodes).get_copy_count() ==
+         Topology(layout, configuration.members).get_copy_count();
+}
+
 bool has_single_copy(const ShardPlacement& shard) { return count_copies(shard) == 1; }
 
 void set_in_sync_replicas(ShardPlacement& shard, const std::vector<NodeId>& nodes) {
@@ -180,17 +192,40 @@ bool has_missing_copies(const JobLayout& layout, const Configuration& configurat
   });
 }
 
-bool can_refuse_copies(const JobLayout& layout, const Configuration& configuration, NodeId node) {
-  const auto has_replica = [&](bool is_in_sync) {
-    return std::ranges::any_of(configuration.shards, [&](const ShardPlacement& shard) {
-      return std::ranges::count(shard.replicas, Replica{node, is_in_sync}) != 0;
-    });
-  };
-  if (!has_replica(/*is_in_sync=*/false)) return false;
-  if (!has_missing_copies(layout, configuration)) return true;
-  return !has_replica(/*is_in_sync=*/true) &&
-         Topology(layout, configuration.members, {node}).get_copy_count() ==
-             Topology(layout, configuration.members).get_copy_count();
+RefusalRemedy select_refusal_remedy(const JobLayout& layout, const Configuration& configuration,
+                                    NodeId node) {
+  const bool is_joining = has_replica(configuration, {node, /*is_in_sync=*/false});
+  if (is_joining && !has_missing_copies(layout, configuration)) return RefusalRemedy::cancel_copies;
+  if (is_joining && has_replica(configuration, {node, /*is_in_sync=*/true}) &&
+      can_hold_all_copies(layout, configuration, {node})) {
+    return RefusalRemedy::redirect_copies;
+  }
+  const bool has_primary = std::ranges::any_of(
+      configuration.shards,
+      [&](const ShardPlacement& shard) { return shard.replicas.front().node == node; });
+  return has_primary || Topology(layout, configuration.members, {node}).is_under_replicated()
+             ? RefusalRemedy::none
+             : RefusalRemedy::evict_node;
+}
+
+bool can_refuse_copies(const JobLayout& layout, const Configuration& configuration, NodeId node,
+                       bool has_low_limit) {
+  if (!has_replica(configuration, {node, /*is_in_sync=*/false})) return false;
+  const RefusalRemedy remedy = select_refusal_remedy(layout, configuration, node);
+  if (remedy == RefusalRemedy::none) return false;
+  return has_low_limit || remedy == RefusalRemedy::cancel_copies ||
+         (!has_replica(configuration, {node, /*is_in_sync=*/true}) &&
+          can_hold_all_copies(layout, configuration, {node}));
+}
+
+std::optional<Configuration> plan_redirected_copies(const JobLayout& layout,
+                                                    const Configuration& current,
+                                                    const std::set<NodeId>& full_nodes) {
+  if (!can_hold_all_copies(layout, current, full_nodes)) return std::nullopt;
+  Configuration next = plan_cancelled_copies(current);
+  const Topology topology(layout, current.members, full_nodes);
+  add_joining_replicas(next.shards, plan_target(topology, next.shards, /*can_move_ranks=*/false));
+  return next;
 }
 
 Configuration plan_cancelled_copies(const Configuration& current) {

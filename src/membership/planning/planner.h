@@ -52,13 +52,34 @@ std::optional<Configuration> plan_change(const JobLayout& layout, const Configur
 // Whether some shard has fewer in-sync replicas than the members allow.
 bool has_missing_copies(const JobLayout& layout, const Configuration& configuration);
 
-// Whether the job can do without the joining replicas on `node`, of which there is at least one:
-// no shard lacks a copy, or `node` has no in-sync replica and the other members can hold all
-// copies.
-bool can_refuse_copies(const JobLayout& layout, const Configuration& configuration, NodeId node);
+// What the job does if a node lacks the memory for its replicas.
+enum class RefusalRemedy : uint8_t {
+  // The job cannot do without the replicas.
+  none,
+  // The successor lacks all joining replicas, which no shard needs.
+  cancel_copies,
+  // Other members get the node's joining replicas, and it keeps its in-sync ones.
+  redirect_copies,
+  // The node has no primary replica, and two other machines remain.
+  evict_node,
+};
+RefusalRemedy select_refusal_remedy(const JobLayout& layout, const Configuration& configuration,
+                                    NodeId node);
+
+// Whether the job can do without the joining replicas on `node`, of which there is at least one.
+// Unless it `has_low_limit`, the other members have no more memory, so a node with in-sync replicas
+// must accept the copies that a shard lacks.
+bool can_refuse_copies(const JobLayout& layout, const Configuration& configuration, NodeId node,
+                       bool has_low_limit);
 
 // The successor of `current` that has neither joining replicas nor moving ranks.
 Configuration plan_cancelled_copies(const Configuration& current);
+
+// The successor of `current` that has its missing copies as joining replicas outside `full_nodes`,
+// and no moving ranks. Returns nothing if the other members cannot hold all copies.
+std::optional<Configuration> plan_redirected_copies(const JobLayout& layout,
+                                                    const Configuration& current,
+                                                    const std::set<NodeId>& full_nodes);
 
 // Whether the job has several failure domains, and the loss of one would lose a replicated shard.
 bool has_shard_in_one_domain(const JobLayout& layout, const Configuration& configuration);

@@ -5,6 +5,7 @@
 #include "membership/planning/placed_load.h"
 #include "node/memory/memory_usage.h"
 #include "node/memory/process_heap.h"
+#include "protocol/sync/reduction_limit.h"
 #include "tiling/tile.h"
 
 namespace tidemark {
@@ -77,7 +78,10 @@ void MemoryController::handle_configuration(const Configuration& configuration) 
   is_root_ = configuration.get_primary(configuration.get_metadata_shard()) == options_.node;
   if (copy_state_ == CopyState::required) earlier_hard_bytes_ = ledger_.get_limits().hard_bytes;
   copy_refusal_.reset();
-  if (can_refuse_copies(options_.layout, configuration, options_.node)) {
+  can_leave_ = has_low_limit_ && select_refusal_remedy(options_.layout, configuration,
+                                                       options_.node) == RefusalRemedy::evict_node;
+  is_leaving_ = false;
+  if (can_refuse_copies(options_.layout, configuration, options_.node, has_low_limit_)) {
     copy_state_ = CopyState::refusable;
   } else if (copy_state_ != CopyState::required) {
     copy_state_ = copy_state_ == CopyState::refusable ? CopyState::required : CopyState::discarding;
@@ -174,7 +178,12 @@ void MemoryController::measure_node() {
 }
 
 void MemoryController::refuse_excess_copies(MemoryDecision& decision) {
-  if (copy_state_ == CopyState::required) return;
+  if (copy_state_ == CopyState::required) {
+    // In-sync backups can outgrow the limit too, and a heap's size shows only as its pages arrive.
+    if (!can_leave_ || !decision.failure_reason) return;
+    if (!std::exchange(is_leaving_, true)) copy_refusal_ = decision.failure_reason;
+    return decision.failure_reason.reset();
+  }
   decision.limits.hard_bytes = std::max(decision.limits.hard_bytes, earlier_hard_bytes_);
   decision.failure_reason.reset();
   if (copy_state_ != CopyState::refusable || !decision.is_overload_expected) return;
@@ -234,6 +243,27 @@ void MemoryController::warn_if_recovery_is_at_risk() {
   if (!warning) return;
   warned_bytes_ = state_.shape.mapped_bytes;
   spdlog::warn("{}", *warning);
+}
+
+void MemoryController::record_results(const BarrierResults& results) {
+  uint64_t result_bytes = 0;
+  for (const auto& [key, value] : results.reductions) result_bytes += value.words.count_bytes();
+  if (result_bytes == 0 || has_warned_of_reductions_) return;
+  const ShardLoad load = state_.shape.get_load_after_failure();
+  // An unfinished sum has twice the size of its result.
+  const uint64_t required_bytes =
+      2 * result_bytes +
+      estimate_reduction_bytes(result_bytes,
+                               load.shard_count * std::exchange(max_contribution_bytes_, 0),
+                               load.rank_count);
+  if (required_bytes <= budget_.get_usable_bytes() || !(is_root_ || has_low_limit_)) return;
+  has_warned_of_reductions_ = true;
+  spdlog::warn(
+      "the {} MiB of a barrier's reductions and broadcasts may not fit after the failure of one "
+      "machine: a node then needs {} MiB for them, and the limit of node {} is {} MiB "
+      "(--memory-limit, or the cgroup or physical memory)",
+      result_bytes >> 20, required_bytes >> 20, to_index(options_.node),
+      budget_.get_limit_bytes() >> 20);
 }
 
 void MemoryController::warn_if_evictions_persist() {

@@ -29,11 +29,19 @@ class MemoryController {
   // Precedes each CommitAuditRequest.
   void reserve_audit_memory();
 
+  // Call these for each commit and each grant. The second warns once if the reductions of a barrier
+  // would not fit after a failure.
+  void record_contributions(const Contributions& contributions) {
+    max_contribution_bytes_ =
+        std::max<uint64_t>(max_contribution_bytes_, contributions.reductions.count_bytes());
+  }
+  void record_results(const BarrierResults& results);
+
   // Call after each batch of events. Returns the reason to end the job if the replicas or the
   // uncommitted data exceed the budget.
   [[nodiscard]] std::optional<std::string> update_limits();
 
-  // Follows update_limits(). Returns once why the node cannot hold the epoch's joining replicas, if
+  // Follows update_limits(). Returns once why the node cannot hold the epoch's replicas, if
   // the job can do without them. The caller must then receive no more of them.
   [[nodiscard]] std::optional<std::string> take_copy_refusal() {
     return std::exchange(copy_refusal_, std::nullopt);
@@ -92,6 +100,10 @@ class MemoryController {
   MemoryState state_;
   bool is_root_ = false;
   bool has_low_limit_ = false;
+  // Whether the node asks for its eviction if its replicas do not fit, and whether it has asked in
+  // this epoch.
+  bool can_leave_ = false;
+  bool is_leaving_ = false;
   CopyState copy_state_ = CopyState::required;
   // PoolLimits::hard_bytes before the refusable replicas.
   uint64_t earlier_hard_bytes_ = 0;
@@ -107,6 +119,9 @@ class MemoryController {
   uint64_t warned_bytes_ = 0;
   // The mapped size at the last search for a tiling.
   uint64_t searched_bytes_ = 0;
+  // That of the largest commit since the last barrier with results.
+  uint64_t max_contribution_bytes_ = 0;
+  bool has_warned_of_reductions_ = false;
   unsigned evicting_barrier_count_ = 0;
   unsigned exceeding_sample_count_ = 0;
 

@@ -381,6 +381,8 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
       !std::holds_alternative<StageRequest>(request)) {
     report_path_uses();
   }
+  if (const auto* commit = std::get_if<CommitRequest>(&request))
+    memory_.record_contributions(commit->contributions);
   if (std::holds_alternative<CommitAuditRequest>(request)) memory_.reserve_audit_memory();
   if (std::holds_alternative<SetupEffectRequest>(request)) return setup_gate_.announce_effect(rank);
   protocol_.handle_request(rank, std::move(request));
@@ -620,6 +622,7 @@ void NodeRuntime::send_reply(Rank rank, WorkerReply reply) {
   }
   const auto* granted = std::get_if<Granted>(&reply);
   has_reported_loss_ |= granted != nullptr && granted->status == TDM_ERROR_WORKER_LOST;
+  if (granted != nullptr) memory_.record_results(granted->barrier_results);
   workers_.send_reply(rank, reply);
   processes_.get_exporter().record_reply(rank, reply);
   profiler_.record_reply(rank, reply, Clock::now());

@@ -36,7 +36,8 @@ void Barrier::finish_arrival_delay() {
 }
 
 void Barrier::add_contributions(const Contributions& contributions) {
-  merge_within_memory_limit(total_.contributions, contributions, node_, replicas_);
+  merge_within_memory_limit(total_.contributions, contributions, node_.barrier_count + 1, node_,
+                            replicas_);
 }
 
 void Barrier::handle_message(NodeId /*source*/, const BarrierReductions& part) {

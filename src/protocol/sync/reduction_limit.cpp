@@ -11,23 +11,40 @@ constexpr uint64_t kMaxResultBytes = uint64_t{2} << 30;
 constexpr uint64_t kResultCopiesPerNode = 3;
 // A worker has the results, the frame with the next ones, and their record for its input log.
 constexpr uint64_t kResultCopiesPerRank = 3;
+// A replica has the contributions to two barriers.
+constexpr uint64_t kStoredBarrierCount = 2;
 
 }  // namespace
 
+uint64_t estimate_reduction_bytes(uint64_t result_bytes, uint64_t stored_bytes,
+                                  uint64_t rank_count) {
+  return result_bytes * (kResultCopiesPerNode + kResultCopiesPerRank * rank_count) +
+         stored_bytes * kStoredBarrierCount;
+}
+
 void merge_within_memory_limit(Contributions& total, const Contributions& part,
-                               const NodeEnvironment& node, const ReplicaSet& replicas) {
+                               uint64_t barrier_number, const NodeEnvironment& node,
+                               const ReplicaSet& replicas) {
   total.merge_values(part);
-  uint64_t required_bytes = total.reductions.count_bytes();
-  if (required_bytes <= kMaxUncheckedBytes) return;
-  for (const auto& [shard, replica] : replicas.get_replicas()) {
-    for (const auto& [barrier, contributions] : replica.get_record().contributions)
-      required_bytes += contributions.reductions.count_bytes();
+  const uint64_t total_bytes = total.reductions.count_bytes();
+  if (total_bytes <= kMaxUncheckedBytes) return;
+  uint64_t rank_count = 0;
+  uint64_t stored_bytes = 0;
+  for (const Rank rank : replicas.get_local_ranks()) {
+    const ShardPlacement& placement = node.configuration->get_placement(to_shard(rank));
+    if (placement.incarnation != 0) continue;
+    ++rank_count;
+    const auto& contributions = replicas.get_record(rank).contributions;
+    // The backups of the rank's own shard stand for those that this node holds for others.
+    if (const auto entry = contributions.find(barrier_number); entry != contributions.end()) {
+      stored_bytes += entry->second.reductions.count_bytes() *
+                      std::ranges::count(placement.replicas, true, &Replica::is_in_sync);
+    }
   }
   const uint64_t result_bytes = total.reductions.count_result_bytes();
-  required_bytes += result_bytes * (kResultCopiesPerNode +
-                                    kResultCopiesPerRank * replicas.get_local_ranks().size());
   if (result_bytes > kMaxResultBytes ||
-      required_bytes > MemoryBudget(node.options.memory_limit_bytes).get_usable_bytes()) {
+      total_bytes + estimate_reduction_bytes(result_bytes, stored_bytes, rank_count) >
+          MemoryBudget(node.options.memory_limit_bytes).get_usable_bytes()) {
     total.reductions.discard_arrays();
   }
 }

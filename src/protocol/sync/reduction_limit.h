@@ -4,9 +4,17 @@
 
 namespace tidemark {
 
-// Adds `part` to `total`, the contributions to one barrier in this node's subtree. Discards the
-// arrays of `total` if the node and its workers have no memory for them and their results.
+// The memory that a node and its workers need for the reductions of their barriers. `stored_bytes`
+// are the contributions to one barrier in all of its replicas.
+uint64_t estimate_reduction_bytes(uint64_t result_bytes, uint64_t stored_bytes,
+                                  uint64_t rank_count);
+
+// Adds `part` to `total`, the contributions to `barrier_number` in this node's subtree. Discards
+// the arrays of `total` if the node and its workers have no memory for them and their results.
+// Only the ranks that have run here since the job's start count, so that no failure or move makes
+// a node discard what it has accepted before.
 void merge_within_memory_limit(Contributions& total, const Contributions& part,
-                               const NodeEnvironment& node, const ReplicaSet& replicas);
+                               uint64_t barrier_number, const NodeEnvironment& node,
+                               const ReplicaSet& replicas);
 
 }  // namespace tidemark
