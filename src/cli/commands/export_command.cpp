@@ -120,7 +120,17 @@ void write_export_file(const std::string& path, const std::function<void(const B
   const std::filesystem::path target = resolve_output_path(path);
   // A rename cannot replace a device, a pipe or a descriptor.
   if (!std::filesystem::is_symlink(target) && !std::filesystem::is_other(target)) {
-    publish_file(target, write_contents, {.mode = 0666, .is_durable = true});
+    // A new file is private, like its snapshot. The replacement of a file keeps its permissions,
+    // unless those would then apply to another group.
+    const auto write_replacement = [&](int descriptor) {
+      struct stat status {};
+      if (::stat(target.c_str(), &status) == 0 && status.st_uid == ::geteuid() &&
+          ::fchown(descriptor, -1, status.st_gid) == 0) {
+        ::fchmod(descriptor, status.st_mode & ACCESSPERMS);
+      }
+      write_contents(descriptor);
+    };
+    publish_file(target, write_replacement, {.is_durable = true});
     return;
   }
   // Opening the file again would ignore the descriptor's offset and O_APPEND.

@@ -67,7 +67,7 @@ Reporter::OutputFile::OutputFile(const std::string& option_name, const std::stri
   is_standard_stream_ = stream.has_value();
   file_ = FileDescriptor(check_system_call(
       stream ? ::fcntl(*stream, F_DUPFD_CLOEXEC, 0)
-             : ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+             : ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600),
       description_));
 }
 
