@@ -14,5 +14,4 @@ Bootstrap assumes that no host has a quorum. To break that, the host would have 
 
 **Left, from reading.** A remaining host that cannot run etcd stays the candidate, so that drain never ends.
 
-**Open: `crash_during_pair_handover_loses_store`,** by the tester of drains, a model. In the first case the sibling starts empty, so for up to a second the other host has the only log, and
-its crash ends the job. The window existed before, at the drained node's exit. The sibling would have to start from the stopped member's files; there was no time to try that.
+In the first case the sibling now [starts from the stopped member's files](crash-during-pair-handover.md).

@@ -3,16 +3,18 @@
 #include <fmt/format.h>
 
 #include "common/files.h"
-#include "etcd/client/crypto.h"
 
 namespace tidemark::etcd {
 
-DataDirectory::DataDirectory(const std::filesystem::path& parent) {
+std::string get_data_directory_prefix(const std::filesystem::path& parent) {
+  // No host name contains the last character, so the prefix matches no other host's directory.
+  return absolute(parent) / ("tidemark-etcd." + get_host_name() + "+");
+}
+
+DataDirectory::DataDirectory(const std::filesystem::path& parent, const std::string& name) {
   Pipe pipe = create_pipe();
   pipe_input_ = std::move(pipe.write_end);
-  // No host name contains the last character, so the prefix matches no other host's directory.
-  const std::string prefix = absolute(parent) / ("tidemark-etcd." + get_host_name() + "+");
-  const std::string name = create_nonce();
+  const std::string prefix = get_data_directory_prefix(parent);
   // The reaper starts first, so that the directory never exists without one.
   reaper_.emplace(
       SubprocessOptions{.command = {"/bin/sh", "-c", R"(read line; rm -rf -- "$0")", prefix + name},

@@ -5,6 +5,7 @@
 
 #include "common/locked_directory.h"
 #include "common/subprocess.h"
+#include "etcd/client/crypto.h"
 
 namespace tidemark::etcd {
 
@@ -14,7 +15,8 @@ namespace tidemark::etcd {
 class DataDirectory {
  public:
   // Throws std::exception.
-  explicit DataDirectory(const std::filesystem::path& parent);
+  explicit DataDirectory(const std::filesystem::path& parent,
+                         const std::string& name = create_nonce());
 
   const std::filesystem::path& get_path() const { return directory_->get_path(); }
   // The reaper waits until every process that holds this descriptor has ended.
@@ -25,6 +27,9 @@ class DataDirectory {
   std::optional<Subprocess> reaper_;
   std::optional<LockedDirectory> directory_;
 };
+
+// The path of a DataDirectory is this prefix, followed by its name.
+std::string get_data_directory_prefix(const std::filesystem::path& parent);
 
 // Throws std::exception unless a member could keep its data under `parent`.
 void check_free_space(const std::filesystem::path& parent);

@@ -370,10 +370,7 @@ class ManagedStore final : public MembershipStore {
   // Runs `member` exactly while the cluster lists its identity. Returns false if it failed.
   bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair,
                      QuorumRestorer& restorer) {
-    if (member && pair.try_begin_handover()) {
-      member.reset();
-      state_.renew_identity();
-    }
+    if (member && pair.try_begin_handover(*member, member_options_, offer_)) member.reset();
     // The list of a voter pair never changes.
     const bool is_permanent = member && layout_.has_voter_pair();
     const std::optional<MemberOptions> options =
@@ -426,6 +423,8 @@ class ManagedStore final : public MembershipStore {
   const std::filesystem::path ended_job_path_;
   const JobCertificates certificates_;
   ClusterState state_;
+  // See LogHandover. Used by the supervisor only, and removed after `discovery_` has stopped.
+  std::optional<DataDirectory> offer_;
   Discovery discovery_;
   // The identity of the latest etcd process. Used by the supervisor only.
   MemberIdentity member_identity_;

@@ -21,7 +21,7 @@ constexpr off_t kReportedLogSize = 1000;
 
 std::vector<std::string> build_command(const ClusterLayout& layout, const EtcdCredentials& files,
                                        const MemberOptions& options,
-                                       const std::filesystem::path& directory) {
+                                       const std::filesystem::path& data_path) {
   std::vector<std::string> member_entries;
   member_entries.reserve(options.members.size());
   for (const MemberIdentity& member : options.members) {
@@ -29,7 +29,7 @@ std::vector<std::string> build_command(const ClusterLayout& layout, const EtcdCr
   }
   std::vector<std::string> command = {
       options.release.executable, "--name=" + get_member_name(options.identity),
-      "--data-dir=" + (directory / "data").string(),
+      "--data-dir=" + data_path.string(),
       "--listen-client-urls=" + layout.get_listen_url(Port::client),
       "--listen-peer-urls=" + layout.get_listen_url(Port::peer),
       "--advertise-client-urls=" + layout.get_client_url(layout.get_self()),
@@ -38,7 +38,7 @@ std::vector<std::string> build_command(const ClusterLayout& layout, const EtcdCr
       fmt::format("--initial-cluster-state={}", options.is_initial_member ? "new" : "existing"),
       // An election takes 0.5 to 1 s, and runs while the nodes detect the same failure.
       "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote",
-      // A member never restarts from its files, so a slow disk need not delay a swap.
+      // No files are used after a reboot, so a slow disk need not delay a swap.
       "--unsafe-no-fsync",
       // The check refuses a new member for 5 s after any connection was made. A learner cannot
       // endanger the quorum, and only failed members are removed.
@@ -73,6 +73,13 @@ std::map<int, int> map_descriptors(const JobCertificates& certificates,
   return descriptors;
 }
 
+// Returns `data_path`, to which it has moved the predecessor's files if there are any.
+std::filesystem::path inherit_data(const MemberOptions& options, std::filesystem::path data_path) {
+  if (!options.inherited_data_path.empty())
+    std::filesystem::rename(options.inherited_data_path, data_path);
+  return data_path;
+}
+
 FileDescriptor create_file(const DataDirectory& directory, const char* name, int flags) {
   return FileDescriptor(check_system_call(
       ::open((directory.get_path() / name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC | flags, 0600),
@@ -90,7 +97,7 @@ MemberProcess::MemberProcess(const ClusterLayout& layout, const JobCertificates&
       // would keep the node's port or connection open. etcd's JSON gateway dials the listen
       // address.
       process_({.command = build_command(layout, certificates.get_credentials(), options,
-                                         directory_.get_path()),
+                                         inherit_data(options, get_data_path())),
                 .environment = {"GOMAXPROCS=2", "HTTPS_PROXY=" + options.proxy_url,
                                 fmt::format("NO_PROXY={}", kWildcardAddress)},
                 .is_isolated = true,

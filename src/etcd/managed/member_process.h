@@ -15,6 +15,9 @@
 
 namespace tidemark::etcd {
 
+// The subdirectory of a DataDirectory that has etcd's own files.
+inline constexpr const char* kDataDirectoryName = "data";
+
 struct MemberOptions {
   EtcdRelease release;
   std::filesystem::path state_directory;
@@ -25,6 +28,8 @@ struct MemberOptions {
   std::vector<MemberIdentity> members;
   // Whether `members` are the initial members of a new cluster.
   bool is_initial_member = false;
+  // If it is not empty, the member takes this directory of its predecessor; see LogHandover.
+  std::filesystem::path inherited_data_path;
 };
 
 // An etcd process in this node's process group. It is killed, and its data removed, when this
@@ -41,6 +46,7 @@ class MemberProcess {
   // another on a thread of its own. An idle etcd does not access its disk, so it notices neither.
   bool check_disk();
   void send_signal(int signal_number);
+  std::filesystem::path get_data_path() const { return directory_.get_path() / kDataDirectoryName; }
 
  private:
   DataDirectory directory_;

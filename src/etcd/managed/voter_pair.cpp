@@ -46,7 +46,8 @@ VoterPair::VoterPair(const ClusterLayout& member_layout, const EtcdCredentials& 
       credentials_(credentials),
       state_(state),
       discovery_(discovery),
-      client_(get_member_client_options(member_layout, member_layout.get_self(), credentials)) {}
+      client_(get_member_client_options(member_layout, member_layout.get_self(), credentials)),
+      handover_(member_layout, credentials, state, discovery) {}
 
 std::optional<MemberOptions> VoterPair::plan_restart(MemberOptions options) {
   return layout_.has_voter_pair() ? plan_restart_on_two_hosts(std::move(options))
@@ -110,8 +111,11 @@ std::optional<MemberOptions> VoterPair::plan_restart_on_two_hosts(MemberOptions 
   }
   const auto now = std::chrono::steady_clock::now();
   if (!vacancy_time_) vacancy_time_ = now;
-  if (state_.is_drained(own_status.identity.node) && now - *vacancy_time_ < kHandoverTimeout)
-    return std::nullopt;
+  const bool is_overdue = now - *vacancy_time_ >= kHandoverTimeout;
+  if (state_.is_drained(own_status.identity.node) && !is_overdue) return std::nullopt;
+  const LogHandover::Action action = handover_.plan_start(options, is_overdue);
+  if (action == LogHandover::Action::wait_for_sibling) return std::nullopt;
+  if (action == LogHandover::Action::take_files) return options;
 
   const std::vector<NodeId> nodes = list_nodes_of_other_hosts(layout_.get_nodes());
   for (const auto& [node, status] : discovery_.exchange_statuses(nodes)) {
@@ -155,7 +159,8 @@ bool VoterPair::can_restart_hung_member() {
   return own_status.is_member_hung && has_survivor(own_status.view);
 }
 
-bool VoterPair::try_begin_handover() {
+bool VoterPair::try_begin_handover(const MemberProcess& member, const MemberOptions& options,
+                                   std::optional<DataDirectory>& offer) {
   const NodeStatus own_status = state_.get_status();
   if (!layout_.has_voter_pair() || !state_.is_drained(own_status.identity.node)) return false;
   std::vector<NodeId> siblings = layout_.get_nodes();
@@ -166,7 +171,12 @@ bool VoterPair::try_begin_handover() {
   if (discovery_.exchange_statuses(siblings).empty()) return false;
   state_.clear_complete_log();
   vacancy_time_.reset();
-  if (has_survivor(own_status.view)) return true;
+  if (has_survivor(own_status.view)) {
+    state_.renew_identity();
+    if (own_status.has_complete_log && !own_status.is_member_hung)
+      handover_.offer_files(member, options, offer);
+    return true;
+  }
   if (own_status.has_complete_log) state_.mark_log_complete(own_status);
   return false;
 }
@@ -185,6 +195,7 @@ bool VoterPair::is_in_every_quorum(const NodeStatus& status) {
 }
 
 void VoterPair::verify_log() {
+  if (!state_.get_status().has_complete_log) handover_.verify_files();
   const NodeStatus status = state_.get_status();
   if (status.has_complete_log || !is_in_every_quorum(status)) return;
   // A linearizable read returns only after the member has applied every committed entry.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "etcd/managed/discovery.h"
+#include "etcd/managed/log_handover.h"
 #include "etcd/managed/member_process.h"
 
 namespace tidemark::etcd {
@@ -42,8 +43,10 @@ class VoterPair {
   bool can_restart_hung_member();
   // Returns whether this node is drained, and must end its member now so that another node of its
   // host restarts it. The nodes of two hosts never both get true, because each has cleared
-  // `has_complete_log` before it asks the other. Blocks.
-  bool try_begin_handover();
+  // `has_complete_log` before it asks the other. It has then renewed its identity, and passed the
+  // other arguments to LogHandover::offer_files(). Blocks.
+  bool try_begin_handover(const MemberProcess& member, const MemberOptions& options,
+                          std::optional<DataDirectory>& offer);
 
  private:
   // Returns whether every quorum contains this node's member until a promotion is announced.
@@ -63,6 +66,7 @@ class VoterPair {
   ClusterState& state_;
   Discovery& discovery_;
   EtcdClient client_;
+  LogHandover handover_;
   unsigned restart_count_ = 0;
   // Since when this node has found the ports of its host's member free.
   std::optional<std::chrono::steady_clock::time_point> vacancy_time_;
