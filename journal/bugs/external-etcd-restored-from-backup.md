@@ -13,3 +13,7 @@ record that is newer than the backup, and the store no longer shows which is the
 swaps, because the restore makes the key's versions repeat.
 
 **Test.** The finding's script.
+
+**No node can repair it alone.** Let the backup have version 1, and let node A have version 2. In one history that is the latest record. In another, version 3 has evicted A while it was cut off, and commits followed.
+A and the restored store have the same state in both. A must therefore hear from other members of version 2, and in the finding one of them has crashed, and could have been the one that continued.
+A repair while all members still answer is safe, but is the new round above.

@@ -14,7 +14,7 @@ and `two_nodes_cannot_send_large_packets`.
   and after 80 s instead of 150 s while a rank cannot continue elsewhere (computed).
 - **Open regression.** With 24 nodes on three hosts at 3 Mbit/s, no node is evicted, and 60 s after the fault the nodes still cannot reach each other
   (`large_probes_saturate_slow_network`, by the tester of the launcher's fixes, a model). Before the fix, nodes were evicted, but that job completed no step
-  in those 60 s either. At 10 Mbit/s one host is evicted. A back-off of the probes to 16 failure timeouts did not help. The fix stays, because the old bug needed no slow network.
+  in those 60 s either. At 10 Mbit/s one host is evicted. A back-off of the probes to 16 failure timeouts did not help. Nor did probes of 1,500 bytes, which is one full packet on that network (one run, on four busy cores). The fix stays, because the old bug needed no slow network.
 - **Limit, from reading.** An etcd leader is not paused if its host has no stalled link, or if the cluster is external.
   In a job of over 32 nodes, a faulty host with several nodes can still have a healthy node evicted.
 - **Tests.** `Failure.NodeThatLosesLargePacketsIsEvictedWithOnlyOneStalledLink`, and the scripts.

@@ -27,6 +27,10 @@ column strips at 48 GB, which therefore [keep their tables](../decisions/dense-b
 The table of the program's view and the block states, 8 KiB per extent. Mapping the view again would drop its guards and traps,
 and block states outlive their pages. Ending the job instead needs those bytes in the forecasts of `doctor`. Neither was tried.
 
+Measured again with the limit of 80 MiB: the larger node has 55 MiB of anonymous memory, 33 of page tables and 20 of memory files. The 7,000 extents account for 27 MiB in each of the first two.
+Freeing only one of the two would leave 81 MiB, so a fix needs both. `PageProtection::free_blocks` and `PageTable::clear_blocks` do that for a freed region. An eviction could call them only for an
+extent to which none of the nine owners of a `BlockState` still refers, and none of them can tell that today.
+
 ## Test
 
 Both scripts.
