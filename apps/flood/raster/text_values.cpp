@@ -310,14 +310,24 @@ TextValues check_grid(LineReader& reader, const std::string& format, const GridS
   return {value_count};
 }
 
-// GDAL takes the smallest spacing for the cell size, and a larger one for omitted points.
+// GDAL takes the smallest spacing for the cell size, and a larger one for omitted points. Lines
+// without a point count as omitted only between two areas that narrow towards them, because a line
+// between two larger spacings has no neighbour with more points.
 void require_even_spacing(const std::string& path, const char* axis_name,
                           const std::vector<int64_t>& point_counts, double origin, double spacing) {
-  const int64_t index = std::ranges::find(point_counts, 0) - point_counts.begin();
-  require(index == std::ssize(point_counts),
-          "'{}' is not evenly spaced: no point has {} = {:.10g}; resample it to a regular grid, or "
-          "list a missing point there with the value of --no-data",
-          path, axis_name, origin + (index + 0.5) * spacing);
+  const auto get_count = [&](int64_t index) {
+    return index >= 0 && index < std::ssize(point_counts) ? point_counts[index] : 0;
+  };
+  for (int64_t index = 0; index < std::ssize(point_counts); ++index) {
+    const auto is_gap_plausible = [&](int64_t direction) {
+      const int64_t border_count = get_count(index + direction);
+      return border_count == 0 || border_count < get_count(index + 2 * direction);
+    };
+    require(point_counts[index] != 0 || (is_gap_plausible(-1) && is_gap_plausible(1)),
+            "'{}' is not evenly spaced: no point has {} = {:.10g}; resample it to a regular grid, "
+            "or list a missing point there with the value of --no-data",
+            path, axis_name, origin + (index + 0.5) * spacing);
+  }
 }
 
 }  // namespace

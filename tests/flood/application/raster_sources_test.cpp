@@ -242,6 +242,17 @@ TEST_F(RasterSources, OmittedPointIsMissingBesideAnyMarker) {
   }
 }
 
+TEST_F(RasterSources, EmptyColumnIsOmittedOnlyBetweenAreasThatNarrow) {
+  const std::string first_row = "x y z\n1000 2010 1\n1010 2010 2\n1030 2010 3\n1040 2010 4\n";
+  expect_values(write_text("points.xyz", first_row + "1000 2000 5\n1040 2000 6.5\n"),
+                ElementsAre(1, 2, IsNan(), 3, 4, 5, IsNan(), IsNan(), IsNan(), 6.5));
+  for (const std::string x : {"1010", "1030"}) {
+    const std::string points =
+        fmt::format("{}1000 2000 5\n{} 2000 6\n1040 2000 6.5\n", first_row, x);
+    expect_refusals({write_text("points.xyz", points)}, "not evenly spaced");
+  }
+}
+
 TEST_F(RasterSources, PointListThatEndsInsideRowIsRefused) {
   const std::string points =
       "x y z\n1000 2010 1\n1010 2010 2\n1020 2010 3\n1000 2000 4\n1010 2000 5.5\n";
