@@ -12,7 +12,11 @@ The redirections held after a kill and a restart, with Debian's and conda-forge'
 **Compressed output.** `compressed_undeclared_cell_is_nan`, from the developer of those checks, a model, saved the copy with `numpy.savez_compressed`. The input that `deflate`, `BZ2_bzCompress` and `lzma_code`
 consume is now searched like untyped output.
 
-**Remaining.** `lone_undeclared_cell_is_nan`, and the other encodings that it lists.
+**A single `float`** (`lone_undeclared_cell_is_nan`). The exact bits of the poison are now an error in an output of 4 bytes, and in an `fwrite` of up to 4 KiB of such items. No valid `float` has them.
+A correct program with a tiled array is ended by mistake once per 2^32 random integers that it writes in such calls (computed).
+
+**Remaining.** `undeclared_cell_in_record_is_nan`, and the other encodings that it lists. Two matches anywhere in a call were considered for buffered records, and rejected by calculation:
+the lower half of one `double` in 2^32 matches, and symmetric fields repeat their values, so a correct job would end once per 32 GiB of those.
 
 **Cost.** Only in ranks that have mapped a tiled array. In three alternating runs, a `write` of 256 MiB to memory took 0.15 to 0.18 s instead of 0.07 to 0.08,
 and the same through h5py 0.34 s instead of 0.20 to 0.23. Most of that was the filter's false matches: it compared two bytes, so 2% of the

@@ -53,9 +53,9 @@ TEST_P(UndeclaredOutput, EndsTheJob) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TiledArrays, UndeclaredOutput,
-                         testing::Values("small", "fwrite", "swapped", "single", "region", "sum",
-                                         "broadcast", "hdf5", "hdf5_selection", "netcdf4",
-                                         "netcdf3", "zlib", "bzip2", "xz"),
+                         testing::Values("small", "fwrite", "swapped", "single", "single_fwrite",
+                                         "region", "sum", "broadcast", "hdf5", "hdf5_selection",
+                                         "netcdf4", "netcdf3", "zlib", "bzip2", "xz"),
                          [](const auto& info) { return info.param; });
 
 #ifdef __x86_64__

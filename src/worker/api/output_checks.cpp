@@ -34,6 +34,11 @@ bool is_poison_location(size_t location) {
 }
 
 void check_bytes(std::span<const std::byte> bytes, size_t item_size) {
+  constexpr const char* kFunction = "an output function, a compressor or a broadcast";
+  // Poison of 4 bytes equals one random word in 2^32, so it is evidence only in a few such numbers.
+  const bool has_single_numbers = item_size == sizeof(float) || bytes.size() == sizeof(float);
+  if (has_single_numbers && bytes.size() <= kMaxSmallOutputSize && has_copied_single_poison(bytes))
+    exit_with_output_error(kFunction, std::nullopt);
   const bool may_have_numbers = bytes.size() <= kMaxSmallOutputSize || item_size == sizeof(double);
   size_t match_count = 0;
   for (auto match = find_untyped_poison(bytes, 0); match;
@@ -41,7 +46,7 @@ void check_bytes(std::span<const std::byte> bytes, size_t item_size) {
     if (match->location && !is_poison_location(*match->location)) continue;
     const bool is_number = !match->is_swapped && match->offset % sizeof(double) == 0;
     if (!match->location || (is_number && may_have_numbers) || ++match_count == 2)
-      exit_with_output_error("an output function, a compressor or a broadcast", match->location);
+      exit_with_output_error(kFunction, match->location);
   }
 }
 

@@ -236,6 +236,13 @@ std::optional<size_t> find_poison(std::span<const std::byte> numbers, size_t num
   });
 }
 
+bool has_copied_single_poison(std::span<const std::byte> numbers) {
+  const auto is_poison = [](uint32_t bits, size_t) -> uint32_t {
+    return bits == SingleFormat::kPattern;
+  };
+  return find_number<uint32_t>(numbers, is_poison).has_value();
+}
+
 std::optional<size_t> copy_numbers(std::span<const std::byte> numbers, size_t number_size,
                                    std::byte* target,
                                    [[maybe_unused]] const std::byte* next_numbers) {

@@ -22,8 +22,11 @@ std::optional<size_t> find_overwritten_poison(const std::byte* window,
                                               size_t number_size, size_t location);
 // Returns the offset of the first number that is poison, or a result of it.
 std::optional<size_t> find_poison(std::span<const std::byte> numbers, size_t number_size);
-// The same, and copies `numbers` to `target`. Unless `next_numbers` is null, it prefetches as many
-// bytes there, and its stores bypass the cache. Call finish_copies() before publishing those.
+// Whether one of the 4-byte `numbers` has exactly the bits that fill_poison() stores.
+bool has_copied_single_poison(std::span<const std::byte> numbers);
+// Like find_poison(), and copies `numbers` to `target`. Unless `next_numbers` is null, it
+// prefetches as many bytes there, and its stores bypass the cache. Call finish_copies() before
+// publishing those.
 std::optional<size_t> copy_numbers(std::span<const std::byte> numbers, size_t number_size,
                                    std::byte* target, const std::byte* next_numbers);
 void finish_copies();

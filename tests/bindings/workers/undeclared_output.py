@@ -66,6 +66,7 @@ FORMS = {
     "swapped": lambda double, single: write_bytes(
         bytes(5003) + double.repeat(2).byteswap().tobytes()),
     "single": lambda double, single: write_bytes(bytes(5001) + single.repeat(2).tobytes()),
+    "single_fwrite": lambda double, single: embed_value(single, 9).tofile("output"),
     "region": lambda double, single: write_region(double),
     "sum": lambda double, single: tidemark.contribute_values(0, tidemark.Reduction.SUM, double),
     "broadcast": lambda double, single: tidemark.broadcast_array(0, embed_value(double, 5000)),
