@@ -21,3 +21,6 @@ command gets the default layout without randomization. Its libraries are then in
 stack, above the worker's. With `ulimit -s unlimited` there is no such gap, so that separation is only random. Doing this for all
 children was rejected: they would lose address randomization, and a nested job its protection. So
 `sanitized_program_in_script_fails` stays open.
+
+The reverse assignment was tried with `setarch -L`: the worker gets the legacy layout, and its children the default one. The finding's script then passes. But a sanitized program that a wrapper runs before
+the worker fails in the same way, and so does a sanitized worker, so that only moves the bug.

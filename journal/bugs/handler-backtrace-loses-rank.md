@@ -8,3 +8,5 @@ Found by the tester of the fixes of signals (a model). It is a regression of [lo
 - **Other unwinders.** The number of writes can differ too, so a replay would have to skip the handler's records, which have no end marker.
   The logging stays, because without it a restart repeated lines with exit status 0.
 - **Open.** `handler_backtrace_loses_rank`.
+- **Attempt.** With the frames of this library and of libc omitted in the finding's callback, both executions print the same lines, and the finding passes. The library could do that only by redirecting
+  `_Unwind_Backtrace`. That would also change glibc's `backtrace` in every program, and could pass one unwinder's contexts to another where two are loaded. It would miss libunwind's own interface and a static libgcc, so it was not built.

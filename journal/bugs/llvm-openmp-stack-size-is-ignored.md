@@ -17,4 +17,7 @@ The tester of OpenMP regions and automatic restart, a model, found it.
 | Pass changed variables to `kmp_set_defaults` | A program that sets `OMP_NUM_THREADS` for its subprocesses, after its own first call, would change its own team |
 | `omp_pause_resource_all`, and initialize again | It discards what the program has set through calls |
 
+The third option was then run with LLVM 14. The finding's threads got their stacks, but `OMP_NUM_THREADS=1` after the first region changed the team from 2 threads to 1, which it does not under `--restart phases`.
+Without wrappers, nothing shows whether the program has made its first call. GCC's runtime ignores the late variable in every mode, so the same program crashes there under `--restart phases` too.
+
 **Test.** `libomp_stack_size_is_ignored`.

@@ -24,4 +24,18 @@ Failing only at the resume would cost a correct program its snapshot. `TDM_RESTA
 No exact rule exists. Let the finding's counter count the executions of a step, including repeated ones: the same executable is then correct, and 601 is its right result. The manual's rule, that repeating
 the writes must be harmless, depends on what the program means by them.
 
+**Third attempt, built and not kept.** It marked the result as unverified instead of failing. The mark needed a resumed rank whose first step had changed a page at its last barrier, and had then ended without
+a write, and whose second step had one barrier and ended in the same way. Each program was stopped after step 3 and resumed, on two nodes:
+
+| Program | Result | Marked with `--replication diffs` | With `auto` |
+|---|---|---|---|
+| The finding's loop | Wrong | Yes | Yes |
+| The same with an assignment to the position | Wrong | No | No |
+| Two buffers, of 64 B or 64 MB, with or without clearing the target first | Right | No | Yes |
+| Two buffers, and the step's duration | Right | Yes | Yes |
+| `advance; update; barrier`, after a setup that clears a word | Right | Yes | Yes |
+
+Under `auto`, pages whose diffs are omitted count as changed, which probably explains the third row. Waiting for the end of the loop would clear the last row, but not the fourth, and would miss each loop that a barrier follows.
+So the check would end correct jobs with 1, and still miss the usual loop of C. Continuing such a program from images would be right, but it has declared that it starts in `main`, perhaps with new arguments.
+
 **Test.** The finding, which is expected to fail. `resumable_two_barrier_step_is_refused` has the correct loops that the attempt refused.

@@ -18,4 +18,7 @@ The first version of the macros collided with Autoconf's definition of `restrict
 under `-O0`, `-Os`, `-fno-inline-arg-packing`, `-fno-frontend-optimize`, `-frepack-arrays` and `-fcoarray=single`. `-fcheck=all` adds a warning without any address.
 Ending the job for every announced copy would refuse correct programs that pass a section of a private array to a procedure with a barrier.
 
+A later attempt got the address from `-fsanitize=kernel-address` with a call for each load. The copy then has such calls, but so has all other code: a stencil took 1,617, 1,626 and 1,647 ms instead of 117, 138 and 141.
+Refusing a build without the plugin would break both builds that the manual of 0.2.0 documents: the module of the tarball, and `tidemark.f90` compiled with the program.
+
 **Tests.** The findings, `CompilerSupport.*`, and `check_fortran_arguments_are_current` of the tarball.

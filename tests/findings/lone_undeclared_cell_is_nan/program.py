@@ -1,4 +1,7 @@
-"""Rank 0 copies a gauge in rank 1's tile, and writes its bytes. The control gathers it."""
+"""Rank 0 copies a gauge in rank 1's tile, and writes its bytes. The control gathers it.
+
+With a second argument, a time precedes the gauge.
+"""
 import sys
 
 import numpy as np
@@ -16,6 +19,8 @@ with tidemark.Worker() as worker:
             depth[1, 0] = 7
         cell = np.s_[1:2, 6:7]
         gauge = tiling.gather_cells(depth, cell) if sys.argv[1] == "control" else depth[cell].copy()
+        header = np.float64(60).tobytes() if sys.argv[2:] else b""
         with open("gauge", "wb") as file:
-            file.write(gauge.tobytes())
-        print("RESULT", np.fromfile("gauge", np.float32).tobytes() == np.float32(7).tobytes())
+            file.write(header + gauge.tobytes())
+        expected = header + np.float32(7).tobytes()
+        print("RESULT", np.fromfile("gauge", np.float32).tobytes() == expected)
