@@ -42,7 +42,7 @@ the program stops with the line if the span exceeds the element size and there a
 What remains is `is_contiguous`, deferred lengths, which are mostly wrong for plain targets too, and with release 14 copies of a module's polymorphic pointer. No program with a plain target got an error. Five with release 12, and nine with 14, had been right and now stop: all are `associated` with a section of a component.
 
 - The first version read the span of temporaries and of all class containers. gfortran leaves some uninitialized, which gave a false error. A polymorphic pointer's span now counts only if its assignment has stored a copy in `dtype.version`.
-- Release 16 stores the element size 1 for a module's pointer with a deferred length, so the scaling made right programs wrong. The pass is omitted from release 15 on.
+- Release 16 stores the element size 1 for a module's pointer with a deferred length, so the scaling made right programs wrong. Release 10 got false errors for such pointers, and for `shape`. The pass runs only in releases 12 to 14, of which 13 was not tried.
 - `associated(p, cells%depth)` gets the descriptor of `cells` without the component's offset. It is an error if `p` begins in the first cell, because only then can the answer be true. That includes a pointer to another component, for which false was right.
 - Under `rank (*)`, gfortran passed the descriptor in place of its data, which the plugin now substitutes.
 - Cost: a few comparisons per call with a noncontiguous pointer. A stencil over such pointers has as many instructions as before. A loop of two operations over a polymorphic pointer took 0.64, 0.63 and 0.57 s instead of 0.63, 0.50 and 0.53,

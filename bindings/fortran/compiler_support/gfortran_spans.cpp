@@ -342,8 +342,8 @@ struct SpanPass : gimple_opt_pass {
   SpanPass() : gimple_opt_pass(describe_pass("tidemark_spans"), g) {}
 
   unsigned execute(function* /*procedure*/) override {
-    // Later releases may store a wrong element size for a deferred length.
-    if (GCCPLUGIN_VERSION_MAJOR <= 14) SpanVisitor().visit_body();
+    // Other releases may store a wrong element size for a deferred length.
+    if (GCCPLUGIN_VERSION_MAJOR >= 12 && GCCPLUGIN_VERSION_MAJOR <= 14) SpanVisitor().visit_body();
     return 0;
   }
 };
