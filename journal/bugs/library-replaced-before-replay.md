@@ -22,4 +22,5 @@ hash. A replay keeps the logged ones in memory.
 
 **Tests.** The findings' scripts, `ALargeInstalledLibraryMustBeUnchanged`, and `OpenFileTest` with `overwrite_mapped_library`.
 
-The open finding `changed_large_library_loses_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.
+`changed_large_library_loses_rank`, by the auditor of the known issues, a model, showed a remaining case. The [interval checkpoint](../decisions/interval-checkpoints.md) before
+the next output has fixed it, because the image has the library. It remains for a rank that gets no such checkpoint.

@@ -27,7 +27,10 @@ A file for the discarded bytes was rejected, because a slow producer would fill 
 survived before, although the manual excluded it. The tester of the launcher's fixes, a model, reproduced it (`hung_producer_of_large_input`).
 After the 10 s a node now reads only what it can keep in twice the retained size. That unblocks a shared producer, so the node discards nothing
 while rank 0 waits at the same offset (`InputReader.ConsumesOnlyRetainedBytesUntilTheStalledOffsetChanges`). A later pause beyond twice the size
-still discards the start (`repeated_input_pause_loses_rank`, open). The third fix stays, because the hang needed no fault.
+still discarded the start (`repeated_input_pause_loses_rank`). The third fix stays, because the hang needed no fault.
+
+**Fourth fix.** If rank 0 still waits at that offset 1 s after the node has read the whole second half, the node was not the cause: a shared producer would have given rank 0
+those 64 MiB too. The node then never discards. A first pause that ends within that second proves nothing, nor does a retained size below 16 MiB, which buffers could hold.
 
 **Cost.** Each node holds up to 64 MiB of piped input, and at most 1/64 of its memory limit. A job no longer advances the offset of
 an input file for the commands after it.

@@ -6,5 +6,4 @@ Finding: `working_directory_remounted`, by the tester of the operator's tools (a
 - **Cause.** In a detached mount, the kernel's path lacks the mount point, and each checkpoint saved that path.
 - **Fix.** A checkpoint keeps the previous location while `getcwd` reports the directory as unreachable. A rank that has changed its
   directory since that location is reported as unprotected.
-- **Not covered.** A file that is open in the detached mount still gets such a path (from reading).
 - **Test.** The finding's script, which now waits for two checkpoints instead of 8 s.

@@ -22,6 +22,10 @@ namespace {
 // The hash of each block is the seed of the next one.
 constexpr uint64_t kHashBlockSize = kReplicatedInputSize;
 constexpr uint64_t kEmptyInputHash = 1;
+// A smaller probe might fit into the buffers between a shared source and its readers.
+constexpr size_t kMinConclusiveProbeSize = size_t{16} << 20;
+// Announcements that the network has delayed arrive within a shorter time.
+constexpr std::chrono::seconds kMinStallAfterProbe{1};
 
 uint64_t extend_hash(uint64_t hash, std::string_view block) {
   return block.empty() ? hash : compute_checksum(block.data(), block.size(), hash);
@@ -213,6 +217,17 @@ struct InputReader::State {
     asio::post(tasks, [this, end_offset] { consume_chunks(end_offset); });
   }
 
+  // The other reader waits at `probed_offset` at `call_time`.
+  void evaluate_probe(std::chrono::steady_clock::time_point call_time) {
+    if (base_retained_size < kMinConclusiveProbeSize ||
+        read_size < kReplicatedInputSize + 2 * base_retained_size) {
+      return;
+    }
+    // The call may have waited in the queue since before the probe's end.
+    if (!probe_end_time) probe_end_time = std::chrono::steady_clock::now();
+    has_separate_source |= call_time - *probe_end_time >= kMinStallAfterProbe;
+  }
+
   const int descriptor;
   // The position is negative for a pipe or a socket.
   const off_t start_position;
@@ -226,6 +241,10 @@ struct InputReader::State {
   std::chrono::steady_clock::time_point stall_time;
   // The argument of unblock_source() for which it has consumed only what can be retained.
   std::optional<uint64_t> probed_offset;
+  // The time of the first call with `probed_offset` after that consumption.
+  std::optional<std::chrono::steady_clock::time_point> probe_end_time;
+  // The other reader has waited although this one has consumed more than any buffer holds.
+  bool has_separate_source = false;
   // Only the thread of `tasks` changes the next five members, with this mutex.
   std::mutex position_mutex;
   uint64_t read_size = 0;
@@ -274,7 +293,8 @@ void InputReader::unblock_source(uint64_t offset, std::chrono::milliseconds disc
   if (state_->start_position >= 0) return;
   const auto call_time = std::chrono::steady_clock::now();
   asio::post(state_->tasks, [state = state_.get(), offset, discard_delay, call_time] {
-    if (state->read_size >= offset + kReplicatedInputSize) return;
+    if (offset == state->probed_offset) state->evaluate_probe(call_time);
+    if (state->has_separate_source || state->read_size >= offset + kReplicatedInputSize) return;
     if (std::exchange(state->stalled_offset, offset) != offset) state->stall_time = call_time;
     const bool needs_whole_input =
         discard_delay.count() != 0 && state->has_whole_input() && !state->probed_offset;

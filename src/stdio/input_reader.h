@@ -64,7 +64,7 @@ class InputReader {
   // cause, it consumes beyond that, and doubles its retained size so that it loses none of the
   // retained bytes before. A reader that still has the whole input does so only once the calls have
   // repeated one `offset` for `discard_delay`. The first time, it keeps the whole input until a
-  // call has another `offset`.
+  // call has another `offset`, and for good if the calls continue although it has consumed more.
   void unblock_source(uint64_t offset, std::chrono::milliseconds discard_delay);
 
   // Returns all of a regular file, whose hash the first call starts to compute. For a pipe, returns

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "restart/descriptors/descriptor_offsets.h"
+#include "restart/descriptors/detached_mounts.h"
 #include "restart/descriptors/file_identities.h"
 #include "restart/descriptors/file_locks.h"
 #include "restart/descriptors/file_repair.h"
@@ -270,6 +271,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
 std::optional<std::string> OpenDescriptors::save_state() {
   if (descriptors_ == nullptr) descriptors_ = new std::vector<SavedDescriptor>;
   *descriptors_ = describe_descriptors(list_application_descriptors());
+  relocate_detached_files(*descriptors_);
   read_file_locks(-1);
   int64_t contents_size = 0;
   for (SavedDescriptor& saved : *descriptors_) {
@@ -282,6 +284,7 @@ std::optional<std::string> OpenDescriptors::save_state() {
       // A placeholder will keep the number occupied.
       saved.location.path.clear();
     }
+    if (saved.is_unused && saved.location.path.empty()) continue;
     if (kind == DescriptorKind::file && saved.location.path.empty()) {
       return fmt::format("the path of descriptor {} is too long", saved.descriptor);
     }
@@ -301,6 +304,7 @@ void OpenDescriptors::discard_saved_state() {
 
 void OpenDescriptors::restore_state(ReplayMode mode) {
   if (mode == ReplayMode::trial) check_files();
+  if (mode == ReplayMode::attached) record_mount_points();
   if (mode == ReplayMode::attached) reopen_files();
 }
 

@@ -27,7 +27,8 @@ struct SavedDescriptor {
   int descriptor_flags = 0;
   int64_t offset = 0;
   bool is_unlinked = false;
-  // The process has inherited it by accident, as far as the call log can tell.
+  // The process has inherited it by accident, as far as the call log can tell, or its file system
+  // has ended.
   bool is_unused = false;
   CopyState copy_state = CopyState::exact;
   FileLocation location;

@@ -14,6 +14,10 @@ void append_call_record(const Call& call, CallRecord record);
 bool is_hashed_read(const Call& call, const CallRecord& record);
 // Requires is_hashed_read(). The replay fails unless the file has the same bytes.
 void repeat_hashed_read(const Call& call, const CallRecord& record);
+// Whether `output` may change or remove a file that a replay would read again.
+bool may_destroy_hashed_input(const Call& output);
+// Follows an interval checkpoint, after which no replay repeats the earlier reads.
+void clear_hashed_inputs();
 // Follows each commit, live and in a replay.
 void reset_read_volume();
 

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/dispatch/hashed_reads.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/log/write_run.h"
 #include "restart/process/interface.h"
@@ -62,7 +63,7 @@ bool has_event_before_output(const Call& output) {
   const LibraryScope scope;
   check_threads_before_output();
   check_changed_inputs(output);
-  return log_state.has_new_event;
+  return log_state.has_new_event || may_destroy_hashed_input(output);
 }
 
 bool take_checkpoint_if(const auto& is_needed) {
@@ -77,6 +78,7 @@ bool take_checkpoint_if(const auto& is_needed) {
     write_run.end_run();
     has_checkpoint = log_state.options.take_interval_checkpoint();
   });
+  if (has_checkpoint) clear_hashed_inputs();
   return has_checkpoint;
 }
 

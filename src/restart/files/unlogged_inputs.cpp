@@ -212,18 +212,6 @@ void log_file_status(InputFile& file) {
   file.is_status_required = false;
 }
 
-// The inode of the regular file that `output` writes, resizes or renames. Otherwise zero.
-uint64_t find_changed_inode(const Call& output) {
-  struct stat status {};
-  if (output.effect == Effect::write || output.effect == Effect::resize) {
-    call_kernel(SYS_fstat, output.get_descriptor(), &status);
-  } else if ((output.get_open_flags() & O_TRUNC) != 0 || output.number == SYS_truncate ||
-             !resolve_rename_target(output).empty()) {
-    call_kernel(SYS_newfstatat, output.get_directory(), output.get_path(), &status, 0);
-  }
-  return S_ISREG(status.st_mode) ? status.st_ino : 0;
-}
-
 bool may_be_mapped(std::string_view path) {
   // The kernel escapes a line feed.
   bool is_mapped = path.find('\n') != std::string_view::npos;
@@ -325,6 +313,17 @@ FixedMessage get_absolute_path(const Call& call) {
 }
 
 }  // namespace
+
+uint64_t find_changed_inode(const Call& output) {
+  struct stat status {};
+  if (output.effect == Effect::write || output.effect == Effect::resize) {
+    call_kernel(SYS_fstat, output.get_descriptor(), &status);
+  } else if ((output.get_open_flags() & O_TRUNC) != 0 || output.number == SYS_truncate ||
+             !resolve_rename_target(output).empty()) {
+    call_kernel(SYS_newfstatat, output.get_directory(), output.get_path(), &status, 0);
+  }
+  return S_ISREG(status.st_mode) ? status.st_ino : 0;
+}
 
 FileStatus read_file_status(const char* path) {
   struct stat status {};

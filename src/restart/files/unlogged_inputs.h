@@ -31,6 +31,8 @@ struct RemovedInput {
   ContentsRecords contents;
 };
 
+// The inode of the regular file that `output` writes, resizes or renames. Otherwise zero.
+uint64_t find_changed_inode(const Call& output);
 FileStatus read_file_status(const char* path);
 // Whether every later change of the file will change `status`.
 bool has_old_timestamp(const FileStatus& status);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/file_systems.h"
+#include "restart/log/log_state.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -45,14 +46,25 @@ bool has_inode_numbers_per_mount(int descriptor, long type, uint64_t inode) {
          (uint64_t{handle.words[0]} << 32 | handle.words[1]) == inode;
 }
 
+unsigned long read_mount_id(int descriptor) {
+  constexpr std::string_view kKey = "mnt_id:\t";
+  std::array<char, 128> buffer{};
+  const RawFile file(FixedMessage("/proc/self/fdinfo/{}", descriptor).get_text());
+  call_kernel(SYS_read, file.get(), buffer.data(), buffer.size() - 1);
+  const std::string_view text = buffer.data();
+  const size_t index = text.find(kKey);
+  return index == std::string_view::npos ? 0 : parse_integer(text.substr(index + kKey.size()));
+}
+
 MountTable::MountTable(std::string_view text) : mounts_{{"/"}} {
   while (!text.empty()) {
     std::string_view line = take_word(text, "\n");
-    for (int index = 0; index < kMountPointIndex; ++index) take_word(line);
+    const unsigned long mount_id = parse_integer(take_word(line));
+    for (int index = 1; index < kMountPointIndex; ++index) take_word(line);
     std::string path = decode_mount_point(take_word(line));
     while (!line.empty() && take_word(line) != "-") continue;
     const std::string_view type = take_word(line);
-    mounts_.push_back({std::move(path), type == "autofs" || is_shared_file_system(type)});
+    mounts_.push_back({std::move(path), type == "autofs" || is_shared_file_system(type), mount_id});
   }
 }
 
@@ -65,6 +77,11 @@ const MountTable::Mount& MountTable::find_mount(std::string_view path) const {
     }
   }
   return *result;
+}
+
+const MountTable::Mount* MountTable::find_mount_by_id(unsigned long mount_id) const {
+  const auto mount = std::ranges::find(mounts_, mount_id, &Mount::mount_id);
+  return mount_id != 0 && mount != mounts_.end() ? &*mount : nullptr;
 }
 
 bool MountTable::has_shared_mount_within(std::string_view directory) const {

@@ -14,6 +14,9 @@ bool is_within_directory(std::string_view path, std::string_view directory);
 // its statfs::f_type. Async-signal-safe.
 bool has_inode_numbers_per_mount(int descriptor, long type, uint64_t inode);
 
+// It is zero for an invalid descriptor. statx() reports it only since Linux 5.8. Async-signal-safe.
+unsigned long read_mount_id(int descriptor);
+
 // The mounts of one host at one moment.
 class MountTable {
  public:
@@ -21,6 +24,8 @@ class MountTable {
     std::string path;
     // An automounter's directory counts too.
     bool may_be_shared = false;
+    // No other mount gets it while a descriptor refers to this one.
+    unsigned long mount_id = 0;
   };
 
   // `text` has the format of /proc/self/mountinfo.
@@ -29,6 +34,8 @@ class MountTable {
   // Returns the mount that contains the resolved `path`. These two do not allocate.
   const Mount& find_mount(std::string_view path) const;
   bool has_shared_mount_within(std::string_view directory) const;
+  // Returns null if the table lacks it.
+  const Mount* find_mount_by_id(unsigned long mount_id) const;
 
  private:
   std::vector<Mount> mounts_;

@@ -63,16 +63,8 @@ class PrefixHandle {
 
   int get_descriptor() const { return static_cast<int>(descriptor_); }
 
-  // It is zero for an absent path. statx() reports it only since Linux 5.8.
-  unsigned long read_mount_id() const {
-    constexpr std::string_view kKey = "mnt_id:\t";
-    std::array<char, 128> buffer{};
-    const RawFile file(FixedMessage("/proc/self/fdinfo/{}", descriptor_).get_text());
-    call_kernel(SYS_read, file.get(), buffer.data(), buffer.size() - 1);
-    const std::string_view text = buffer.data();
-    const size_t index = text.find(kKey);
-    return index == std::string_view::npos ? 0 : parse_integer(text.substr(index + kKey.size()));
-  }
+  // It is zero for an absent path.
+  unsigned long read_mount_id() const { return tidemark::read_mount_id(get_descriptor()); }
 
   struct stat read_status() const {
     struct stat status {};

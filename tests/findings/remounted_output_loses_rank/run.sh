@@ -14,5 +14,5 @@ disk_process_id=$!
   source "$support_directory/faulty_disk.sh"
   touch remounted
 ) &
-kills_unprotected_rank=yes run_scenario finished program output
+kills_unprotected_rank=yes run_scenario 0 program output
 finish_scenarios "the file is reachable again, but one crash ended the job"
