@@ -38,7 +38,7 @@ void relocate_detached_files(std::span<SavedDescriptor> descriptors) {
       saved.is_unused = true;
       path.clear();
     } else {
-      path = path == "/" ? mount->path : mount->path + path;
+      path.replace(0, path == "/" ? 1 : 0, mount->path);
     }
   }
 }

@@ -239,6 +239,7 @@ std::optional<std::string> save_call_state(bool is_inside_interval) {
   if (has_child_process()) return kChildProcessReason;
   if (auto reason = unrestorable_state.find_reason()) return reason;
   clear_descendant_mark();
+  get_subprocess_tracer().end_idle_tracer(/*are_threads_suspended=*/true);
   if (auto reason = find_high_descriptor()) return reason;
   if (auto reason = save_resources()) return reason;
   // Another thread's first call after its release already belongs to the new log.

@@ -177,6 +177,9 @@ bool is_child_wait(const Call& call) {
 }
 
 bool has_waitable_child() {
+  // The kernel may have reaped the last subprocess without a wait.
+  if (!has_child_process())
+    get_subprocess_tracer().end_idle_tracer(/*are_threads_suspended=*/false);
   siginfo_t info{};
   return call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL, nullptr) !=
          -ECHILD;
@@ -250,6 +253,8 @@ void run_trapped_call(int number, ucontext_t& user_context) {
     if (is_recorded_thread) log_state.is_call_replayed = false;
     registers[REG_RAX] = run_application_call(call);
     check_subprocess_paths();
+    if (is_child_wait(call))
+      get_subprocess_tracer().end_idle_tracer(/*are_threads_suspended=*/false);
     if (registers[REG_RAX] >= 0) {
       track_written_path(call);
       track_snapshot_paths(call, registers[REG_RAX]);

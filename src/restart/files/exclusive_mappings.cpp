@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "restart/files/host_paths.h"
 #include "restart/image/image_format.h"
 #include "restart/log/log_state.h"
 #include "restart/system/proc_files.h"
@@ -35,7 +36,7 @@ bool may_have_name(uint64_t inode) {
 size_t count_mappings(uint64_t inode, std::string_view name_prefix) {
   size_t count = 0;
   for_each_numeric_entry("/proc", [&](int process_id) {
-    if (process_id == 0) return;
+    if (process_id == 0 || get_subprocess_tracer().is_tracer(process_id)) return;
     for_each_line(FixedMessage("/proc/{}/maps", process_id).get_text(), [&](std::string_view line) {
       for (int index = 0; index < 4; ++index) take_word(line);
       count += parse_integer(take_word(line)) == inode && line.find(name_prefix) != line.npos;

@@ -123,6 +123,7 @@ std::optional<std::string> find_other_writer(const SavedMapping& mapping) {
     }
   });
   for_each_numeric_entry("/proc", [&](int process_id) {
+    if (get_subprocess_tracer().is_tracer(process_id)) return;
     for_each_line(FixedMessage("/proc/{}/maps", process_id).get_text(), [&](std::string_view line) {
       take_word(line);
       if (take_word(line) != "rw-s" || !line.ends_with(mapping.name)) return;

@@ -183,6 +183,9 @@ void SubprocessTracer::start_tracer(const PathClassifier* classifier, TraceScope
   const unsigned long all_signals = ~0UL;
   unsigned long previous_signals = 0;
   call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, &previous_signals, sizeof all_signals);
+  ++expected_process_count_;
+  while (is_ending_ && get_real_process_id() == parent_id_)
+    call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
   if (!is_requested_.exchange(true)) {
     scope_ = scope;
     parent_id_ = get_real_process_id();
@@ -197,6 +200,36 @@ void SubprocessTracer::start_tracer(const PathClassifier* classifier, TraceScope
     }
   }
   while (tracer_id_ == 0) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+  call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, &previous_signals, nullptr, sizeof all_signals);
+}
+
+void SubprocessTracer::end_idle_tracer(bool are_threads_suspended) {
+  if (tracer_id_ <= 0 || get_real_process_id() != parent_id_) return;
+  if (are_threads_suspended) expected_process_count_ = 0;
+  // A handler on this thread would wait forever in start_tracer().
+  const unsigned long all_signals = ~0UL;
+  unsigned long previous_signals = 0;
+  call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, &previous_signals, sizeof all_signals);
+  // A later caller may have reaped the last subprocess after the tracer's answer to an earlier one.
+  while (is_ending_.exchange(true)) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+  if (const int tracer_id = tracer_id_; tracer_id > 0 && expected_process_count_ == 0) {
+    is_end_requested_ = true;
+    call_kernel(SYS_kill, tracer_id, SIGCHLD);
+    for (siginfo_t info{}; is_end_requested_;) {
+      const long result =
+          call_kernel(SYS_waitid, P_PID, tracer_id, &info, WEXITED | WNOHANG | __WALL, nullptr);
+      if (result != 0 || info.si_pid != 0) {
+        // Any other exit leaves later subprocesses without a tracer.
+        is_requested_ = tracer_id_ != 0;
+        if (is_requested_) tracer_id_ = -1;
+        attached_id_ = 0;
+        is_end_requested_ = false;
+      } else {
+        call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+      }
+    }
+  }
+  is_ending_ = false;
   call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, &previous_signals, nullptr, sizeof all_signals);
 }
 
@@ -242,13 +275,16 @@ void SubprocessTracer::request_attachment(int thread_id) {
 }
 
 std::optional<FixedMessage> SubprocessTracer::find_violation() const {
-  if (tracer_id_ == 0 || is_tracer_running()) return std::nullopt;
+  const int tracer_id = tracer_id_;
+  if (tracer_id == 0 || is_tracer_running()) return std::nullopt;
+  // Another thread may have ended that tracer meanwhile.
+  if (const int next_id = tracer_id_; next_id >= 0 && next_id != tracer_id) return std::nullopt;
   return has_violation_ ? violation_ : FixedMessage("has no tracer for its paths");
 }
 
 void SubprocessTracer::reset_state() {
-  is_requested_ = has_violation_ = false;
-  tracer_id_ = attached_id_ = 0;
+  is_requested_ = has_violation_ = is_ending_ = is_end_requested_ = false;
+  tracer_id_ = attached_id_ = expected_process_count_ = 0;
 }
 
 bool SubprocessTracer::is_tracer_running() const {
@@ -280,9 +316,16 @@ void SubprocessTracer::serve_requests() {
       if (!is_traced && result != 0 && result != -ESRCH) {
         exit_with_violation(FixedMessage("cannot be traced: ptrace() returns error {}", -result));
       }
+      if (expected_process_count_ > 0) --expected_process_count_;
     }
+    const bool is_end_requested = is_end_requested_;
     int wait_status = 0;
     const long thread_id = call_kernel(SYS_wait4, -1, &wait_status, WNOHANG | __WALL, nullptr);
+    if (is_end_requested && thread_id == -ECHILD) {
+      tracer_id_ = 0;
+      return;
+    }
+    if (is_end_requested && thread_id == 0) is_end_requested_ = false;
     if (thread_id <= 0) continue;
     if (WIFSTOPPED(wait_status)) handle_stop(static_cast<int>(thread_id), wait_status);
     // One SIGCHLD may stand for several events.

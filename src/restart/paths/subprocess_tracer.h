@@ -1,7 +1,7 @@
 // Checks the paths that a rank's subprocesses use, and records those that they or its wrappers
 // change. The tracer is a process of its own, because the program's wait() would take the events of
 // a tracing thread. It shares the rank's memory, but no descriptor, and wait() does not see it. It
-// exits at its first finding, and with the rank.
+// exits at its first finding, once no subprocess is left, and with the rank.
 #pragma once
 
 #include <atomic>
@@ -39,6 +39,11 @@ class SubprocessTracer {
   static void end_command_trace();
   // In a new process, before its system calls. Returns once the tracer sees them, or has exited.
   void attach_calling_process();
+  // Ends and reaps the tracer unless a subprocess still needs it, because the program would find it
+  // among its children. With `are_threads_suspended`, no creation of a process is in progress.
+  void end_idle_tracer(bool are_threads_suspended);
+  // The tracer shares the rank's mappings, but uses none of the program's.
+  bool is_tracer(int process_id) const { return process_id == tracer_id_; }
   // Returns what a subprocess has done outside the classes of paths, or why that is unknown.
   std::optional<FixedMessage> find_violation() const;
   bool has_started() const { return tracer_id_ != 0; }
@@ -64,6 +69,12 @@ class SubprocessTracer {
   std::atomic<int> tracer_id_ = 0;
   // The last child that has attached itself. A child of vfork() shares it with its parent.
   std::atomic<int> attached_id_ = 0;
+  // The calls of start_tracer() whose process has not attached itself yet.
+  std::atomic<int> expected_process_count_ = 0;
+  // A thread is inside end_idle_tracer().
+  std::atomic<bool> is_ending_ = false;
+  // That thread waits until the tracer clears it, or exits.
+  std::atomic<bool> is_end_requested_ = false;
   std::atomic<bool> has_violation_ = false;
   FixedMessage violation_;
 };
