@@ -16,6 +16,7 @@ the current region. A rank that had inherited its position never mapped `steps`,
 
 A rank maps every region of the series, and omits those that lie below the first one: addresses ascend, so
 these stem from before the free. This also repairs a snapshot that has such a region.
+[Creation numbers](reused-address-orders-regions.md) have since replaced the addresses.
 
 ## Cost
 

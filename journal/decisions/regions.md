@@ -41,4 +41,6 @@ bounded table of hot spots, which exists only with `--report`.
 The metadata shard reclaims before the release, so the root also avoids the ranges that are retired in its node's own map.
 The version of the table of regions is now a counter. A recovery adopts the new map before it frees pages, because the gap around a freed region may have a new one.
 
+Addresses thus no longer tell the age of a region. At first [three places still assumed that](../bugs/reused-address-orders-regions.md).
+
 Barriers reclaim only once the regions have reached 256 GiB. Smaller jobs thus pay for no further pass, and a stale pointer still faults in them.

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 #include <stdexcept>
 
 #include "common/pages.h"
@@ -68,8 +67,8 @@ void check_positions_are_equal(std::span<const Position> positions, const std::s
 }
 
 // Maps the series `name`, whose last region then has `worker_count` positions. tdm_free_region
-// frees only the first region. Later ones that stem from before that have lower addresses than the
-// new first region, because addresses ascend, and are omitted.
+// frees only the first region. Later ones that stem from before that are older than the new first
+// region, and are omitted.
 std::vector<std::span<Position>> map_position_series(RegionHost& host, const std::string& name,
                                                      uint32_t worker_count) {
   const std::vector<size_t> sizes = find_series_sizes(host, name);
@@ -80,7 +79,8 @@ std::vector<std::span<Position>> map_position_series(RegionHost& host, const std
   std::vector<std::span<Position>> series;
   const auto add_region = [&](size_t index, size_t size) {
     auto* first = static_cast<Position*>(host.map_region(format_series_name(name, index), size));
-    if (series.empty() || std::greater()(first, series.front().data())) {
+    if (series.empty() ||
+        host.get_creation_number(first) > host.get_creation_number(series.front().data())) {
       series.emplace_back(first, size / sizeof(Position));
     }
   };

@@ -19,6 +19,8 @@ class RegionHost {
   // created.
   virtual size_t find_region_size(const std::string& name) = 0;
   virtual void* map_region(const std::string& name, size_t size) = 0;
+  // `address` is a result of map_region(). A newer region has a higher number, but any address.
+  virtual uint64_t get_creation_number(const void* address) = 0;
 
  protected:
   ~RegionHost() = default;

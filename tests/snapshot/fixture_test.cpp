@@ -31,6 +31,7 @@ TEST(Fixture, HeaderOfVersionOneIsRead) {
   EXPECT_EQ(manifest.base_address, uint64_t{1} << 45);
   ASSERT_EQ(manifest.header.regions.size(), 2);
   EXPECT_EQ(manifest.header.regions[0].name, "100% \xff");
+  EXPECT_LT(manifest.header.regions[0].creation_number, manifest.header.regions[1].creation_number);
   EXPECT_EQ(manifest.header.reduction_results,
             (ReductionResults{{{3, ReductionOperation::sum}, ReductionValue::from_real(-0.1)}}));
   EXPECT_EQ(encode_manifest(manifest),

@@ -82,6 +82,18 @@ TEST_F(SnapshotStorage, RegionsThatOverlapOrLeaveTheAddressSpaceAreRefused) {
   }
 }
 
+TEST_F(SnapshotStorage, RegionsKeepTheirCreationNumbers) {
+  const std::vector<Region> regions =
+      decode_manifest(
+          encode_manifest(
+              {{1,
+                {{.name = "a", .size = 1, .creation_number = 7},
+                 {.name = "b", .size = 1, .first_block = BlockId{8}, .creation_number = 3}}}}))
+          .header.regions;
+  EXPECT_EQ(regions.at(0).creation_number, 7);
+  EXPECT_EQ(regions.at(1).creation_number, 3);
+}
+
 TEST_F(SnapshotStorage, FreedRegionsMustBeFreeBlocksBelowTheEndBlock) {
   const auto decode_header = [](std::set<BlockId> freed_regions, uint32_t end_block) {
     return decode_manifest(encode_manifest({{.regions = {{"a", 1, BlockId{8}}},

@@ -114,6 +114,17 @@ TEST(PositionTracker, RemovedPositionIsNoLongerAccessed) {
   EXPECT_THROW(tracker.begin_phase(nullptr, 0), std::invalid_argument);
 }
 
+TEST(PositionTracker, RefusalAfterRemovalNamesNewestPosition) {
+  PositionTracker tracker([] {});
+  tracker.enable_checks();
+  std::array<tdm_position, 3> positions{{{7, 0}, {8, 0}, {9, 0}}};
+  for (const size_t index : {1, 0, 2}) tracker.add_position(&positions[index], false);
+  tracker.remove_positions(&positions[2], &positions[2] + 1);
+  EXPECT_THAT(
+      [&] { tracker.check_commit(CommitCause::barrier); },
+      testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr("missing in step 7")));
+}
+
 TEST(PositionTracker, RefusalIsFinal) {
   PositionTracker tracker([] {});
   tracker.enable_checks();

@@ -42,8 +42,9 @@ void RegionDirectory::map_region(const MapRegionRequest& request, MapHandler on_
       {request.name, request.size, request.array_type}, [on_mapped](const RegionReply& reply) {
         if (!reply.region) return on_mapped({TDM_ERROR_OUT_OF_MEMORY, reply.error_message});
         if (reply.region->size == reply.request.size) {
-          return on_mapped(
-              {.first_block = reply.region->first_block, .array_type = reply.region->array_type});
+          return on_mapped({.first_block = reply.region->first_block,
+                            .array_type = reply.region->array_type,
+                            .creation_number = reply.region->creation_number});
         }
         on_mapped({TDM_ERROR_INVALID_ARGUMENT,
                    fmt::format("size = {}, but region \"{}\" exists with size {}",
@@ -118,8 +119,9 @@ void RegionDirectory::allocate_region(const HomeMap& map, RegionReply& reply) co
   } else {
     reply.error_message = check_capacity(map, request);
   }
-  if (reply.error_message.empty())
-    reply.region = Region{request.name, request.size, range.begin, request.array_type};
+  if (!reply.error_message.empty()) return;
+  reply.region = Region{request.name, request.size, range.begin, request.array_type};
+  reply.region->creation_number = map.get_next_creation_number();
 }
 
 std::string RegionDirectory::check_capacity(const HomeMap& map,

@@ -68,6 +68,7 @@ void HomeMap::add_region(const Region& region) {
   }
   region_blocks_[region.name] = region.first_block;
   reserve_blocks(region.get_end_block());
+  next_creation_number_ = std::max(next_creation_number_, region.creation_number + 1);
 }
 
 void HomeMap::place_regions(const RegionPlacement& placement) {
@@ -226,6 +227,7 @@ HomeMap HomeMap::create_update(uint64_t move_count) const {
   HomeMap update(worker_count_);
   update.end_block_ = end_block_;
   update.region_version_ = region_version_;
+  update.next_creation_number_ = next_creation_number_;
   update.move_count_ = move_count_;
   update.total_page_count_ = total_page_count_;
   update.charged_page_count_ = charged_page_count_;

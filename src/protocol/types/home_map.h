@@ -25,9 +25,12 @@ struct Region {
   // Unless it is 0, the protocol numbers the region's pages by its PageOrder. It never changes once
   // a node has served or received one of them.
   uint64_t row_size_bytes = 0;
+  // It exceeds those of all regions that existed at the creation. Addresses are reused, so they
+  // do not tell which of two regions is newer.
+  uint64_t creation_number = 0;
   uint64_t get_page_count() const { return (size + kPageSize - 1) / kPageSize; }
   BlockId get_end_block() const;
-  TIDEMARK_FIELDS(name, size, first_block, array_type, part_pages, row_size_bytes)
+  TIDEMARK_FIELDS(name, size, first_block, array_type, part_pages, row_size_bytes, creation_number)
 };
 
 // Sets the initial homes of regions of one size that nobody has accessed; see FirstTouchSurvey. It
@@ -73,6 +76,7 @@ class HomeMap {
   BlockId get_end_block() const { return end_block_; }
   // It grows with each creation and placement of regions.
   uint64_t get_region_version() const { return region_version_; }
+  uint64_t get_next_creation_number() const { return next_creation_number_; }
   // The longest range of freed addresses that contains `block`, which is in a freed region.
   BlockRange find_freed_range(BlockId block) const;
   // The addresses of a freed region are *retired* until the next barrier or a later one reclaims
@@ -113,8 +117,9 @@ class HomeMap {
   HomeMap create_update(uint64_t move_count) const;
   void apply_update(HomeMap update);
 
-  TIDEMARK_FIELDS(worker_count_, end_block_, region_version_, move_count_, total_page_count_,
-                  charged_page_count_, regions_, region_blocks_, retired_ranges_, moved_pages_)
+  TIDEMARK_FIELDS(worker_count_, end_block_, region_version_, next_creation_number_, move_count_,
+                  total_page_count_, charged_page_count_, regions_, region_blocks_, retired_ranges_,
+                  moved_pages_)
 
  private:
   struct Run {
@@ -128,6 +133,7 @@ class HomeMap {
   uint32_t worker_count_ = 1;
   BlockId end_block_{};
   uint64_t region_version_ = 0;
+  uint64_t next_creation_number_ = 0;
   uint64_t move_count_ = 0;
   uint64_t total_page_count_ = 0;
   uint64_t charged_page_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <stdexcept>
 #include <utility>
@@ -19,7 +20,9 @@ const char* get_name(CommitCause cause) {
 }  // namespace
 
 void PositionTracker::add_position(tdm_position* position, bool had_writes) {
-  positions_.try_emplace(position, PositionState{*position}).first->second.minimum_phase = 0;
+  PositionState& state = positions_.try_emplace(position, PositionState{*position}).first->second;
+  state.minimum_phase = 0;
+  state.mapping_number = ++mapping_count_;
   latest_position_ = position;
   has_writes_ = had_writes;
 }
@@ -27,7 +30,9 @@ void PositionTracker::add_position(tdm_position* position, bool had_writes) {
 void PositionTracker::remove_positions(const void* begin, const void* end) {
   positions_.erase(positions_.lower_bound(begin), positions_.lower_bound(end));
   if (positions_.contains(latest_position_)) return;
-  latest_position_ = positions_.empty() ? nullptr : positions_.rbegin()->first;
+  const auto newest = std::ranges::max_element(
+      positions_, {}, [](const auto& entry) { return entry.second.mapping_number; });
+  latest_position_ = newest == positions_.end() ? nullptr : newest->first;
   boundary_ = Boundary::commit;
 }
 

@@ -78,6 +78,8 @@ class PositionTracker {
     bool is_phase_skipped = false;
     // The position at which a step has ended without a write after a skipped phase.
     std::optional<tdm_position> skipped_end;
+    // The value of `mapping_count_` after the position's last add_position().
+    uint64_t mapping_number = 0;
   };
 
   PositionState& get_state(tdm_position* position);
@@ -93,6 +95,7 @@ class PositionTracker {
   std::function<bool()> should_check_skips_;
   bool are_checks_enabled_ = false;
   std::map<tdm_position*, PositionState, std::less<>> positions_;
+  uint64_t mapping_count_ = 0;
   // Error messages refer to this position. It is null only if positions_ is empty.
   tdm_position* latest_position_ = nullptr;
   Boundary boundary_ = Boundary::commit;
