@@ -6,4 +6,4 @@ Lead of the tester of stress and limits (a model).
 - **Cause.** At each commit, every replica copied all held locks into the committed and the reserved ones.
 - **Fix.** It applies only the locks that have changed since the previous commit. The same runs took 0.3, 1.1 and 1.0 s.
 - **Limit, from reading.** An output still logs all locks that the rank holds.
-- **Test.** `held_locks_cost_quadratic_time`, on request. The simulator checks the reservations.
+- **Test.** `held_locks_cost_quadratic_time`, on request, and `ReservedLocks.CommitCopiesNoUnchangedLock`. The simulator checks the reservations.

@@ -9,3 +9,4 @@ Finding: `sparse_heap_exhausts_mappings`. Found by the tester of the core, a mod
 - **Tests.** `ChunkedMapping.GroupedChunksKeepTheirFileOffsets`, and the finding, which is `slow` because it requires the default limit.
 
 At first such a process formed no groups at all. The auditor of the known issues, a model, showed that with `finite_address_limit_exhausts_mappings`.
+`ChunkedMapping.ChunksShareMappingsUnderFiniteAddressLimit` counts those mappings in CI.

@@ -1,6 +1,9 @@
+#include <sys/resource.h>
+
 #include <fstream>
 
 #include "common/chunked_mapping.h"
+#include "common/pages.h"
 #include "memory/measured_job.h"
 
 namespace tidemark::test {
@@ -71,6 +74,15 @@ TEST(ChunkedMapping, ReleaseClearsExactlyItsRangeOfPrivateMemory) {
   EXPECT_THAT(values, testing::ElementsAre(1, 0, 0, 0, 1));
 }
 
+size_t count_chunk_mappings() {
+  std::ifstream maps("/proc/self/maps");
+  size_t mapping_count = 0;
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("memfd:chunks") != std::string::npos) ++mapping_count;
+  }
+  return mapping_count;
+}
+
 TEST(ChunkedMapping, GroupedChunksKeepTheirFileOffsets) {
   constexpr size_t kChunkCount = 500;
   const FileDescriptor file = create_memory_file("chunks", 0);
@@ -92,12 +104,21 @@ TEST(ChunkedMapping, GroupedChunksKeepTheirFileOffsets) {
         "pread");
     ASSERT_EQ(value, index + 1);
   }
-  std::ifstream maps("/proc/self/maps");
-  size_t mapping_count = 0;
-  for (std::string line; std::getline(maps, line);) {
-    if (line.find("memfd:chunks") != std::string::npos) ++mapping_count;
-  }
-  EXPECT_THAT(mapping_count, testing::AllOf(testing::Gt(0), testing::Lt(300)));
+  EXPECT_THAT(count_chunk_mappings(), testing::AllOf(testing::Gt(0), testing::Lt(300)));
+}
+
+TEST(ChunkedMapping, ChunksShareMappingsUnderFiniteAddressLimit) {
+  constexpr size_t kChunkCount = kAddressSpaceSize / kChunkSize;
+  const FileDescriptor file = create_memory_file("chunks", 0);
+  const ChunkedMapping mapping({.chunk_count = kChunkCount, .descriptor = file.get()});
+  rlimit old_limit{};
+  check_system_call(::getrlimit(RLIMIT_AS, &old_limit), "getrlimit");
+  const rlimit limit{std::min<rlim_t>(old_limit.rlim_cur, RLIM_INFINITY - 1), old_limit.rlim_max};
+  check_system_call(::setrlimit(RLIMIT_AS, &limit), "setrlimit");
+  for (size_t index = 0; index < kChunkCount; ++index) mapping.get_chunk(index);
+  check_system_call(::setrlimit(RLIMIT_AS, &old_limit), "setrlimit");
+  // The first half of the chunks have their own mappings, and the others share 128.
+  EXPECT_THAT(count_chunk_mappings(), testing::AllOf(testing::Gt(0), testing::Le(8192 + 128)));
 }
 
 }  // namespace

@@ -94,5 +94,33 @@ TEST_F(ReservedLocks, ReplayedRankIsToldAgainThatTheOwnerDied) {
   EXPECT_EQ(grants_, (Grants{{kOtherRank, TDM_OWNER_DIED}}));
 }
 
+// An assignment of a whole set gives its elements other addresses.
+TEST_F(ReservedLocks, CommitCopiesNoUnchangedLock) {
+  constexpr uint64_t kLockCount = 1000;
+  MemoryPageStore store(loop_);
+  ShardReplica replica(ShardId{0}, store, 2, &replay_host_);
+  replica.install_header({.restart = {.takes_checkpoints = true}});
+  for (uint64_t index = 0; index < kLockCount; ++index)
+    replica.execute_entry(AcquireEntry{LockId{index}});
+  replica.execute_entry(CommitEntry{.released_lock = LockId{0}});
+  const RestartState& restart = replica.get_restart_state();
+  const auto get_addresses = [&] {
+    std::map<const LockId*, LockId> addresses;
+    for (const std::set<LockId>* locks : {&restart.committed_locks, &restart.reserved_locks}) {
+      for (const LockId& lock : *locks) addresses.emplace(&lock, lock);
+    }
+    return addresses;
+  };
+  const auto old_addresses = get_addresses();
+  replica.execute_entry(CommitEntry{.released_lock = LockId{1}});
+  const auto addresses = get_addresses();
+  EXPECT_EQ(addresses.size(), 2 * (kLockCount - 2));
+  const auto is_copied = [&](const auto& entry) {
+    const auto old_entry = old_addresses.find(entry.first);
+    return old_entry == old_addresses.end() || *old_entry != entry;
+  };
+  EXPECT_EQ(std::ranges::count_if(addresses, is_copied), 0);
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
