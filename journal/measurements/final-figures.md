@@ -19,5 +19,5 @@ The job finished after 352 s with the serial checksum. It stayed in its first ep
 | The other 14 | 7 to 12, with a median of 8.9 |
 
 **The steady state misses the target of two round trips per node, about 4 s, by a factor of 2.2.** A handover takes 8.9 ms. The one machine that I sampled was 89% idle, and a tenth of its 1,742 connections
-had round trips of 7 to 23 ms. The queue has another order in each step, and a node keeps at most 768 connections for 999 peers. Which of these costs how much was not measured.
+had round trips of 7 to 23 ms. The queue has another order in each step, and a node keeps at most 768 descriptors for its connections to 999 peers. Which of these costs how much was not measured.
 The collapse on machines of one core did not occur here, and that configuration was not run again.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <chrono>
@@ -212,6 +213,9 @@ void StateReader::finish_chunks() {
 
 std::map<std::string, FileState> StateReader::read_states(std::deque<FileRequest> requests) {
   while (!requests.empty()) {
+    // It outlives the descriptors of `sources`; see execute_despite_file_readers().
+    const FileDescriptor lock(::open(view_.get_journal_path().c_str(), O_DIRECTORY | O_CLOEXEC));
+    TEMP_FAILURE_RETRY(::flock(lock.get(), LOCK_SH));
     std::vector<Source> sources;
     for (; !requests.empty() && sources.size() < kMaxBatchFileCount; requests.pop_front())
       sources.push_back(open_source(std::move(requests.front())));

@@ -42,6 +42,7 @@ class JournalView {
         barrier_count_(barrier_count),
         first_barrier_count_(first_barrier_count) {}
 
+  const std::filesystem::path& get_journal_path() const { return journal_.get_path(); }
   // The first call lists the journal. A later one follows the ranks' heads to the new records, so
   // its time does not depend on the number of earlier ones.
   void load_records();

@@ -189,7 +189,7 @@ long read_visible_entries(const Call& call) {
 // A restored program keeps its first process identifier, and the device numbers of its first host.
 long execute_with_translation(Call call) {
   if (call.effect == Effect::open) check_descriptor_path(call.get_path(), call.get_open_flags());
-  if (!log_state.is_restored) return call.execute_call();
+  if (!log_state.is_restored) return execute_despite_file_readers(call);
   if (call.number == SYS_getdents64) return read_visible_entries(call);
   if (const std::optional<long> result = execute_in_hidden_directory(call)) return *result;
   PathBuffer buffer;
@@ -197,7 +197,7 @@ long execute_with_translation(Call call) {
     call.arguments[call.path_index] =
         reinterpret_cast<long>(translate_proc_path(call.get_path(), buffer));
   }
-  const long result = call.execute_call();
+  const long result = execute_despite_file_readers(call);
   if (result != 0) return result;
   if (call.number == SYS_statx) {
     auto& status = *static_cast<struct statx*>(call.get_segments().front().iov_base);

@@ -1,6 +1,7 @@
 #include "restart/files/undo_journal.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <cstring>
 #include <mutex>
@@ -69,6 +70,7 @@ class UndoJournal {
   }
   void write_used_paths(bool is_snapshot);
   uint64_t get_arrival_count() const { return arrival_count_; }
+  const std::string& get_directory() const { return options_.directory; }
 
   uint64_t begin_call(const Call& call);
   void cut_snapshot(const Call& call);
@@ -295,6 +297,19 @@ void finish_undoable_call(uint64_t number, const Call& call, long result, bool i
   std::optional<RecordingScope> recording_scope;
   if (is_recorded_thread) recording_scope.emplace();
   undo_journal->finish_call(number, call, result, is_synced);
+}
+
+long execute_despite_file_readers(const Call& call) {
+  const long result = call.execute_call();
+  if (result != -ENOTEMPTY || undo_journal == nullptr) return result;
+  const long directory =
+      call_kernel(SYS_open, undo_journal->get_directory().c_str(), O_DIRECTORY | O_CLOEXEC);
+  if (directory < 0) return result;
+  while (call_kernel(SYS_flock, directory, LOCK_EX) == -EINTR) continue;
+  // Another thread may have forked with a copy of the descriptor.
+  call_kernel(SYS_flock, directory, LOCK_UN);
+  call_kernel(SYS_close, directory);
+  return call.execute_call();
 }
 
 void track_snapshot_paths(const Call& call, long result) {
