@@ -6,8 +6,9 @@ Findings: `tracer_unprotects_rank_with_tqdm` and `tracer_child_blocks_cleanup`, 
 - **Cause.** The tracer is a child that shares the rank's memory, and it exited only with the rank. The scans of `/proc/PID/maps` took it for another user of the rank's semaphores.
 - **Fix.** After each wait for a child, and in each checkpoint, the rank asks the tracer to exit, and reaps it. The tracer does so if it has no tracee. The rank does not ask while a
   new process has yet to attach itself, so no subprocess of another thread escapes the trace. The scans skip the tracer.
+  Under `--restart phases`, which has no call filter, the rank asks after each `waitpid`.
 - **Rejected.** `has_child_process` as that guard: it counts a thread inside `fork`, but none inside `vfork` or `posix_spawn`. A tracer that is no child: the node's fence would not find it,
   and a container without an init process would keep its zombie.
 - **Cost.** Each subprocess that follows a time without any starts a new tracer: a call of `system("true")` took 22.6 to 24.9 ms, against 23.4 to 24.5 ms before, in three alternating runs.
 - **Remaining.** While a subprocess exists, and before `tdm_init_worker`, the tracer is among the rank's children in `/proc`.
-- **Tests.** The two scripts, and `concurrent_subprocesses_stay_traced`.
+- **Tests.** The two scripts, `tracer_child_blocks_cleanup_under_phases`, and `concurrent_subprocesses_stay_traced`.

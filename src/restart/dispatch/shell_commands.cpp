@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -179,6 +180,13 @@ int wrap_spawn(pid_t* process_id, const char* path, const posix_spawn_file_actio
              : ::posix_spawn(process_id, path, actions, attributes, arguments, environment);
 }
 
+// A program that finds the tracer among its children and awaits it calls this too.
+pid_t wrap_waitpid(pid_t process_id, int* wait_status, int options) {
+  const pid_t result = ::waitpid(process_id, wait_status, options);
+  get_subprocess_tracer().end_idle_tracer(/*are_threads_suspended=*/false);
+  return result;
+}
+
 int wrap_system(const char* command) {
   if (command != nullptr) prepare_setup_subprocess();
   if (command == nullptr || !is_application_code() || !is_recorded_thread || !is_log_active() ||
@@ -207,6 +215,7 @@ void trace_setup_subprocesses(bool continues_after_setup) {
                       {"popen", wrap_popen},
                       {"posix_spawn", wrap_spawn<false>},
                       {"posix_spawnp", wrap_spawn<true>}});
+  if (continues_after_setup) redirect_functions({{"waitpid", wrap_waitpid}});
 }
 
 void redirect_system_function() {

@@ -144,8 +144,10 @@ void continue_phase_tracking(PhaseOutputs earlier_outputs) {
 
 std::optional<PhaseOutputs> take_changed_phase_outputs() {
   std::optional<PhaseOutputs> outputs;
-  if (tracker == nullptr || (!has_candidates && !get_subprocess_tracer().has_started()))
+  if (tracker == nullptr || (!has_candidates && !get_subprocess_tracer().has_started() &&
+                             get_traced_changes().is_empty())) {
     return outputs;
+  }
   run_with_path_lock([&] {
     const PhaseOutputs earlier_outputs = tracker->get_outputs();
     tracker->update_outputs();

@@ -7,7 +7,7 @@ select_python
 host_list=127.0.0.1,127.0.0.2,127.0.0.3
 [[ $mode != control ]] || host_list=127.0.0.1,127.0.0.1,127.0.0.1
 for index in 0 1 2; do
-  timeout -k 10 60 tidemark node --hosts $host_list --node-index $index --run-directory run \
+  timeout -k 10 60 tidemark node --hosts $host_list --node-index $index --run-directory run --restart "${RESTART_MODE:-auto}" \
     -- "$python" "$source_directory/solver.py" </dev/null >>job.log 2>&1 &
 done
 wait
