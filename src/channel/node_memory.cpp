@@ -31,6 +31,11 @@ size_t NodeMemory::get_file_size(size_t end_offset) {
   return kInitialFileSize + (end_offset + kChunkSize - 1) / kChunkSize * kChunkStride;
 }
 
+Mapping NodeMemory::map_node_state() const {
+  return {sizeof(SharedNodeState), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(),
+          kNodeStateOffset};
+}
+
 Mapping NodeMemory::map_path_use_table() const {
   static_assert(kPathUseOffset + sizeof(PathUseTable) <= kBlockStateOffset);
   return {sizeof(PathUseTable), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), kPathUseOffset};

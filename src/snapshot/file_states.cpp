@@ -338,7 +338,7 @@ std::vector<FileStates> read_all_states(const UndoDirectory& journal, uint64_t b
 FileStates describe_files(const UndoDirectory& journal, uint64_t barrier_count,
                           const ImageSet& images, FileScope scope, std::string_view extension) {
   std::deque<FileRequest> requests;
-  for (const auto& [path, use] : list_used_files(journal, images))
+  for (const auto& [path, use] : list_used_files(journal, barrier_count, images))
     requests.push_back({path, use != FileUse::input});
   for (const RankImage& image : images.images) {
     const std::optional<WrapperState>& wrapper = image.checkpoint_streams.wrapper;

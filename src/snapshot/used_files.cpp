@@ -1,5 +1,6 @@
 #include "snapshot/used_files.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/statfs.h>
 
@@ -38,6 +39,10 @@ void add_use(std::map<std::string, FileUse>& uses, const std::string& path, File
   known_use = std::max(known_use, use);
 }
 
+fs::path get_list_path(const UndoDirectory& journal, uint64_t barrier_count, Rank rank) {
+  return journal.get_path() / fmt::format("{}-{}.paths", barrier_count, to_index(rank));
+}
+
 void read_used_paths(const fs::path& path, std::map<std::string, FileUse>& uses) {
   std::ifstream file(path);
   for (std::string entry; std::getline(file, entry, '\0');) {
@@ -45,7 +50,7 @@ void read_used_paths(const fs::path& path, std::map<std::string, FileUse>& uses)
   }
   if (!file.eof()) {
     throw std::runtime_error(
-        fmt::format("{}, the list of a rank's files, could not be written or read", path.string()));
+        fmt::format("{}, the list of a rank's files, could not be read", path.string()));
   }
 }
 
@@ -80,14 +85,21 @@ bool is_host_local_path(fs::path path) {
   return is_host_local_file_system(status.f_type);
 }
 
-std::map<std::string, FileUse> list_used_files(const UndoDirectory& journal,
+void store_used_paths(const UndoDirectory& journal, uint64_t barrier_count, Rank rank,
+                      const std::string& used_paths) {
+  if (!fs::exists(journal.get_path())) journal.create_directory();
+  const File file(get_list_path(journal, barrier_count, rank), O_WRONLY | O_CREAT | O_TRUNC);
+  file.append_bytes(std::as_bytes(std::span(used_paths)));
+  // NFS reports an error only here.
+  file.sync_to_disk();
+}
+
+std::map<std::string, FileUse> list_used_files(const UndoDirectory& journal, uint64_t barrier_count,
                                                const ImageSet& images) {
   revalidate_directory(journal.get_path());
   std::map<std::string, FileUse> named_uses;
   for (const RankImage& image : images.images) {
-    read_used_paths(
-        journal.get_path() / fmt::format("{}{}", kUsedPathsPrefix, to_index(image.rank)),
-        named_uses);
+    read_used_paths(get_list_path(journal, barrier_count, image.rank), named_uses);
   }
   std::map<std::string, FileUse> uses;
   for (const auto& [name, use] : named_uses) {

@@ -233,7 +233,7 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           },
           std::bind_front(&SharedPageStore::attach_worker, &store_),
           [this](Rank rank) { return protocol_.has_input_backlog(rank); },
-          [this] { return BootClock::now() < store_.get_node_state().lease_deadline.load(); },
+          [this] { return BootClock::now() < store_.get_node_state().get_worker_deadline(); },
           [this] { return membership_.get_setup_time(); },
           std::bind_front(&NodeRuntime::undo_move, this),
           std::bind_front(&NodeProtocol::report_unverified_result, &protocol_),

@@ -10,6 +10,7 @@
 #include "node/workers/worker_environment.h"
 #include "protocol/types/path_use_summary.h"
 #include "snapshot/file_states.h"
+#include "snapshot/used_files.h"
 
 namespace tidemark {
 namespace {
@@ -109,6 +110,7 @@ void ImageExporter::handle_cut(Rank rank, const SnapshotCut& cut, const StreamOf
     open_log_files(rank, entry->source.image);
   }
   entry->source.image.final_streams = streams;
+  entry->source.used_paths = cut.used_paths;
   const CommitRecord& record = protocol_.get_replica(to_shard(rank)).get_record();
   snapshot_->path_uses.merge(summarize_path_uses(record.path_uses, snapshot_->barrier_count));
   if (record.unverified_reason)
@@ -198,8 +200,8 @@ void ImageExporter::write_local_states() {
 
 void ImageExporter::write_image(Rank rank, const Source& source) {
   disk_thread_.post_task_with_continuation(
-      [this, rank, image = source.image, files = source.files, runtime = runtime_,
-       ownership = ownership_, directory = options_.snapshots.directory,
+      [this, rank, image = source.image, files = source.files, used_paths = source.used_paths,
+       runtime = runtime_, ownership = ownership_, directory = options_.snapshots.directory,
        journal = snapshot_->journal, barrier_count = snapshot_->barrier_count,
        weak_snapshot = std::weak_ptr(snapshot_)]() mutable -> DiskThread::Continuation {
         if (weak_snapshot.expired()) return {};
@@ -214,6 +216,7 @@ void ImageExporter::write_image(Rank rank, const Source& source) {
             image.checkpoint = write_image_file(directory, barrier_count, files->checkpoint,
                                                 files->checkpoint_size);
             image.log = write_image_file(directory, barrier_count, files->log, files->log_size);
+            store_used_paths(journal, barrier_count, rank, used_paths);
             images.images = {image};
           } else {
             images.missing_reason = fmt::format("rank {}: {}", to_index(rank), files->error);

@@ -47,6 +47,7 @@ class ImageExporter {
     RankImage image;
     // Null until they are open.
     std::shared_ptr<ReplayFiles> files;
+    std::string used_paths;
   };
   struct Export {
     Source source;

@@ -98,6 +98,7 @@ void JournalOwnership::publish_deadline() {
   if (node_state_ == nullptr) return;
   BootClock::time_point deadline =
       superseded_reason_ ? BootClock::time_point() : membership_deadline_;
+  node_state_->membership_deadline = deadline;
   for (const Hold& hold : holds_)
     deadline = std::min(deadline, hold.lock->get_lease()->deadline.load());
   node_state_->lease_deadline = deadline;
@@ -111,7 +112,7 @@ std::optional<std::string> JournalOwnership::check_leases() {
     if (lease->is_superseded) return "another job has taken over " + path;
     const BootClock::time_point now = BootClock::now();
     const BootClock::time_point deadline = lease->deadline;
-    if (now < deadline) {
+    if (now < deadline || !node_state_->may_change_files) {
       hold.expiry_report_time.reset();
     } else if (!hold.expiry_report_time) {
       hold.expiry_report_time = now;

@@ -11,7 +11,8 @@
 namespace tidemark {
 
 // The locks that keep another job from rolling back the files of one incarnation's workers. These
-// run only while both the locks and the node's membership have a lease. Thread-safe.
+// run only while the node's membership has a lease, and once they may change files, the locks too.
+// Thread-safe.
 class JournalOwnership : public std::enable_shared_from_this<JournalOwnership> {
  public:
   // It writes to `node_state` until release_locks().

@@ -91,7 +91,7 @@ void mark_consumed_input() {}
 void set_present_job(const PresentJob&) {}
 void configure_undo_journal(const UndoJournalOptions&) {}
 void record_barrier_arrival() {}
-void write_used_paths() {}
+std::string format_used_paths() { return {}; }
 void mark_future_descendants() {}
 void restore_call_state(std::span<const std::byte>, std::span<const std::byte>, ReplayMode) {}
 bool has_unconsumed_records() { return false; }

@@ -19,6 +19,8 @@ struct UndoJournalOptions {
   bool (*is_node_stopping)() = nullptr;
   // That holds for all nodes; see kAnyDiskId.
   bool (*is_job_ending)() = nullptr;
+  // Waits until no other job can roll the files back, and keeps it so. Async-signal-safe.
+  void (*apply_lease)() = nullptr;
   // Makes the rank's SnapshotCut if one is due. Unless `is_urgent`, it may await a checkpoint.
   void (*cut_snapshot)(bool is_urgent) = nullptr;
   // Whether the rank is inside that barrier, and cannot have made a cut there. Async-signal-safe.
@@ -29,8 +31,8 @@ struct UndoJournalOptions {
 void configure_undo_journal(const UndoJournalOptions& options);
 // Precedes the commit of each arrival at a barrier, also in a replay.
 void record_barrier_arrival();
-// Precedes a SnapshotCut, whose image may have files from inside a split barrier.
-void write_used_paths();
+// Returns SnapshotCut::used_paths.
+std::string format_used_paths();
 // An earlier job has read a part of the standard input, so a live read fails the replay.
 void mark_consumed_input();
 

@@ -68,7 +68,7 @@ class UndoJournal {
     }
     ++arrival_count_;
   }
-  void write_used_paths(bool is_snapshot);
+  void apply_lease() const { options_.apply_lease(); }
   uint64_t get_arrival_count() const { return arrival_count_; }
   const std::string& get_directory() const { return options_.directory; }
 
@@ -103,8 +103,6 @@ class UndoJournal {
   std::mutex mutex_;
   UndoWriter writer_;
   const UndoWriter held_writer_;
-  // Whether the journal has all paths that take_used_paths() has returned in this process.
-  bool has_written_paths_ = false;
   std::optional<UndoRecorder> recorder_;
   // The value of `*options_.generation` for which `recorder_` is valid.
   uint64_t recorder_generation_ = 0;
@@ -123,21 +121,6 @@ class UndoJournal {
 
 // Never destroyed: exit handlers make system calls too.
 constinit UndoJournal* undo_journal = nullptr;
-
-void UndoJournal::write_used_paths(bool is_snapshot) {
-  const JournalLock lock(mutex_);
-  if (log_state.is_detached) return;
-  std::string entries = take_used_paths(/*includes_all=*/!has_written_paths_);
-  // The user may have emptied the snapshot directory.
-  if (has_written_paths_ && (is_snapshot || !entries.empty()) && !writer_.has_used_paths()) {
-    has_written_paths_ = false;
-    entries = take_used_paths(/*includes_all=*/true);
-  }
-  if (has_written_paths_ && entries.empty()) return;
-  // A first process may find the file of an earlier job, and a restored one that of a later state.
-  const bool replaces_file = !has_written_paths_ && !log_state.is_restored;
-  has_written_paths_ = writer_.append_used_paths(entries, replaces_file) == 0;
-}
 
 // Inside a split barrier, a change must follow all that any rank has made before its arrival. A
 // rollback could not otherwise separate two appends to one file.
@@ -165,6 +148,8 @@ uint64_t UndoJournal::begin_call(const Call& call) {
   }
   const bool is_in_barrier = !await_release();
   options_.cut_snapshot(/*is_urgent=*/true);
+  // No rollback leads to a state before the first snapshot.
+  if (*options_.generation != 0 || is_in_barrier) apply_lease();
   const JournalLock lock(mutex_);
   if (is_in_barrier && unordered_arrival_count_.exchange(arrival_count_) != arrival_count_) {
     write_mark(
@@ -265,19 +250,13 @@ void configure_undo_journal(const UndoJournalOptions& options) {
 }
 
 void record_barrier_arrival() {
-  if (undo_journal == nullptr) return;
-  undo_journal->write_used_paths(/*is_snapshot=*/false);
-  undo_journal->record_arrival();
-}
-
-void write_used_paths() {
-  if (undo_journal != nullptr) undo_journal->write_used_paths(/*is_snapshot=*/true);
+  if (undo_journal != nullptr) undo_journal->record_arrival();
 }
 
 uint64_t begin_undoable_call(const Call& call) {
   if (call.treatment != Treatment::output || !has_undo_journal()) return 0;
   if (is_inside_journal || is_inside_library_heap()) {
-    undo_journal->mark_incomplete(
+    mark_undo_journal_incomplete(
         FixedMessage("a signal handler called {} while an undo record was written", call.name));
     return 0;
   }
@@ -326,7 +305,9 @@ void accept_unlogged_outputs() { is_accepting_unlogged_outputs = true; }
 bool accepts_unlogged_outputs() { return is_accepting_unlogged_outputs; }
 
 void mark_undo_journal_incomplete(const FixedMessage& reason) {
-  if (has_undo_journal()) undo_journal->mark_incomplete(reason);
+  if (!has_undo_journal()) return;
+  undo_journal->apply_lease();
+  undo_journal->mark_incomplete(reason);
 }
 
 }  // namespace tidemark

@@ -180,23 +180,6 @@ void UndoWriter::remove_created_mark(InodeIdentity identity) const {
   call_kernel(SYS_unlink, get_created_mark_path(identity).c_str());
 }
 
-bool UndoWriter::has_used_paths() const {
-  revalidate_inode(AT_FDCWD, directory_.c_str());
-  return call_kernel(SYS_access, used_paths_path_.c_str(), F_OK) == 0;
-}
-
-long UndoWriter::append_used_paths(const std::string& entries, bool replaces_file) const {
-  const std::string& path = used_paths_path_;
-  // The first null byte ends an entry that a crash has truncated.
-  std::string text = '\0' + entries;
-  const iovec segment{text.data(), text.size()};
-  const long result =
-      write_and_close(open_entry(path.c_str(), O_WRONLY | O_APPEND | (replaces_file ? O_TRUNC : 0)),
-                      {&segment, 1}, -1);
-  if (result != 0) call_kernel(SYS_unlink, path.c_str());
-  return result;
-}
-
 void UndoWriter::add_intent(UndoIntent intent, uint64_t barrier_count) {
   if (intents_path_.empty()) {
     intents_path_ =

@@ -24,10 +24,9 @@ class UndoWriter {
   UndoWriter(std::string directory, uint32_t rank)
       : directory_(std::move(directory)),
         heads_path_(directory_ + "/" + kUndoHeadsName),
-        used_paths_path_(fmt::format("{}/{}{}", directory_, kUsedPathsPrefix, rank)),
         rank_(rank) {}
 
-  // One thread at a time calls the functions up to append_used_paths().
+  // One thread at a time calls the functions up to remove_created_mark().
   long append_record(UndoPosition position, UndoRecord record);
   UndoRecordId get_last_record() const { return last_record_.value_or(UndoRecordId{}); }
   // The next write_intents() writes it.
@@ -40,10 +39,6 @@ class UndoWriter {
                         uint64_t barrier_count) const;
   std::optional<uint64_t> find_created_mark(const FileKey& key) const;
   void remove_created_mark(InodeIdentity identity) const;
-  bool has_used_paths() const;
-  // After an error, the rank has no file of used paths, so that no snapshot trusts an incomplete
-  // one.
-  long append_used_paths(const std::string& entries, bool replaces_file) const;
   // Async-signal-safe. It also succeeds if the snapshot directory has been removed.
   long write_mark(uint64_t barrier_count, const char* extension, const char* reason) const;
   // Returns once the node has stored the mark on all members, or `is_cancelled()`.
@@ -71,7 +66,6 @@ class UndoWriter {
   const std::string directory_;
   const std::string parent_path_ = directory_.substr(0, directory_.rfind('/'));
   const std::string heads_path_;
-  const std::string used_paths_path_;
   const uint32_t rank_;
   // It is read from the head, because a predecessor of this process may have written it.
   std::optional<UndoRecordId> last_record_;

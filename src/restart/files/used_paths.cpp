@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <map>
-#include <set>
 
 #include "interpose/system_calls.h"
 #include "restart/descriptors/descriptor_table.h"
@@ -12,6 +11,7 @@
 #include "restart/descriptors/scratch_root.h"
 #include "restart/descriptors/written_paths.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/undo_interface.h"
 #include "restart/log/path_lock.h"
 #include "restart/paths/path_arguments.h"
 #include "restart/system/library_heap.h"
@@ -19,11 +19,7 @@
 namespace tidemark {
 namespace {
 
-struct UsedPaths {
-  std::map<std::string, FileUse> uses;
-  // The keys that take_used_paths() has not returned with their present use.
-  std::set<std::string> new_paths;
-};
+using UsedPaths = std::map<std::string, FileUse>;
 
 // Never destroyed: exit handlers open files too.
 constinit UsedPaths* used_paths = nullptr;
@@ -47,8 +43,7 @@ void remove_used_path(const Call& call, const PathArgument& argument) {
   access_used_paths([&](UsedPaths& paths) {
     for (const std::string& path :
          {to_absolute_path(argument.directory, get_path_text(argument)), resolve_call_path(call)}) {
-      paths.uses.erase(path);
-      paths.new_paths.erase(path);
+      paths.erase(path);
     }
   });
 }
@@ -56,10 +51,8 @@ void remove_used_path(const Call& call, const PathArgument& argument) {
 // Returns false for an exempt path.
 bool insert_path(UsedPaths& paths, const std::string& path, FileUse use) {
   if (is_exempt_path(path)) return false;
-  if (FileUse& known_use = paths.uses[path]; known_use < use) {
-    known_use = use;
-    paths.new_paths.insert(path);
-  }
+  FileUse& known_use = paths[path];
+  known_use = std::max(known_use, use);
   return true;
 }
 
@@ -130,18 +123,11 @@ void track_used_paths(const Call& call, long result) {
   });
 }
 
-std::string take_used_paths(bool includes_all) {
+std::string format_used_paths() {
   std::string text;
   access_used_paths([&](UsedPaths& paths) {
-    const auto append_entry = [&](const std::string& path) {
-      text += fmt::format("{}{}{}", static_cast<char>(paths.uses.at(path)), path, '\0');
-    };
-    if (includes_all) {
-      for (const auto& [path, use] : paths.uses) append_entry(path);
-    } else {
-      for (const std::string& path : paths.new_paths) append_entry(path);
-    }
-    paths.new_paths.clear();
+    for (const auto& [path, use] : paths)
+      text += fmt::format("{}{}{}", static_cast<char>(use), path, '\0');
   });
   return text;
 }

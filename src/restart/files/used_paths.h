@@ -20,8 +20,4 @@ void add_open_files();
 // symbolic links, and the file's own, because the program may redirect or remove those.
 void track_used_paths(const Call& call, long result);
 
-// Returns entries for the journal's file of used paths: those that no earlier call has returned,
-// or all.
-std::string take_used_paths(bool includes_all);
-
 }  // namespace tidemark

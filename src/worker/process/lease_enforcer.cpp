@@ -15,6 +15,7 @@
 #include "restart/image/process_image.h"
 #include "restart/system/library_thread.h"
 #include "restart/system/raw_system_call.h"
+#include "worker/process/signal_blocker.h"
 #include "worker/process/signal_dispatcher.h"
 
 namespace tidemark {
@@ -67,22 +68,28 @@ class LeaseTimers {
   size_t count_ = 0;
 };
 
-const std::atomic<BootClock::time_point>* lease_deadline = nullptr;
+SharedNodeState* lease_state = nullptr;
+// Whether apply_journal_lease() has been called, and whether the timers include that lease.
+std::atomic<bool> needs_journal_lease = false;
+std::atomic<bool> has_journal_timers = false;
 std::optional<LeaseTimers> timers;
 // Guards `timers`.
 std::atomic_flag is_setting_timers;
 
 void set_timers() {
+  // A handler that changes a file must not find the flag set by its own thread.
+  const SignalBlocker signal_blocker;
   if (is_setting_timers.test_and_set()) return;
-  timers->set_deadline(*lease_deadline);
+  timers->set_deadline(lease_state->get_worker_deadline());
   is_setting_timers.clear();
 }
+
+bool has_expired() { return BootClock::now() >= armed_deadline.load(); }
 
 bool wait_for_lease(const siginfo_t& info, void* context) {
   if (!is_library_timer_signal(info)) return false;
   record_timer_interruption(context);
   const LibraryScope scope;
-  const auto has_expired = [] { return BootClock::now() >= armed_deadline.load(); };
   if (has_expired()) set_timers();
   if (!has_expired()) return true;
   // This signal is for a thread that is too new to have a timer.
@@ -95,15 +102,33 @@ bool wait_for_lease(const siginfo_t& info, void* context) {
 
 }  // namespace
 
-void enforce_lease(const std::atomic<BootClock::time_point>& deadline) {
+void enforce_lease(SharedNodeState& node_state) {
   // A restored process has the variables of its image, but no timers.
   is_setting_timers.test_and_set();
-  lease_deadline = &deadline;
+  lease_state = &node_state;
+  if (needs_journal_lease) node_state.may_change_files = true;
+  has_journal_timers = needs_journal_lease.load();
   armed_deadline = BootClock::time_point{};
   timers.emplace();
   install_signal_handler(kLeaseSignal, wait_for_lease);
   is_setting_timers.clear();
   set_timers();
+}
+
+void apply_journal_lease() {
+  needs_journal_lease = true;
+  if (has_journal_timers || !timers) return;
+  const LibraryScope scope;
+  lease_state->may_change_files = true;
+  {
+    const SignalBlocker signal_blocker;
+    // Another thread may be setting them to the membership's deadline.
+    while (is_setting_timers.test_and_set()) std::this_thread::sleep_for(kMinPollInterval);
+    timers->set_deadline(lease_state->get_worker_deadline());
+    is_setting_timers.clear();
+  }
+  for (; has_expired(); set_timers()) std::this_thread::sleep_for(kMinPollInterval);
+  has_journal_timers = true;
 }
 
 void start_lease_thread() {

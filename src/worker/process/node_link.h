@@ -21,7 +21,8 @@ class NodeLink {
 
   // After either of these two, only a restored process may destroy the link.
   void enforce_lease() {
-    tidemark::enforce_lease(channel_.get_node_memory().get_node_state().lease_deadline);
+    std::byte* const state = channel_.get_node_memory().map_node_state().release();
+    tidemark::enforce_lease(*reinterpret_cast<SharedNodeState*>(state));
   }
   // Calls `close_handler` on a new thread once the node has closed the channel.
   void watch_node(CloseHandler close_handler) {

@@ -44,12 +44,12 @@ void SnapshotCutter::send_cut(const SnapshotCut& cut) {
 // The node has the log up to the last output, because each output waits for that.
 void SnapshotCutter::cut_input_log() {
   if (!is_cut_due()) return;
-  write_used_paths();
+  const SnapshotCut cut{.used_paths = format_used_paths()};
   const WorkerLock lock(context_.mutex);
   // A worker that has failed must still be able to write its error.
   if (context_.failure) return;
   try {
-    send_cut({});
+    send_cut(cut);
   } catch (const WorkerError&) {
     context_.record_failure();
   }
