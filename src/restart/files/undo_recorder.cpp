@@ -177,6 +177,7 @@ void UndoRecorder::finish_creation(const Call& call, long result) {
                                     : read_status(created_path_));
     // Without its result, the creation stands for any file with that name.
     if (intent.identity.inode == 0) return;
+    if (is_directory_creation(call)) new_directories_.insert(read_file_key(created_path_));
   }
   // The name identifies the file only until a rename, and also fits another program's file.
   write_intent(intent, Handle(get_parent(created_path_), O_PATH).get());
@@ -326,6 +327,7 @@ void UndoRecorder::record_attribute(const Call& call) {
     call_files_.push_back(key);
     return append_checked_record({UndoAction::restore_time, path});
   }
+  if (S_ISDIR(status->st_mode) && new_directories_.contains(read_file_key(path))) return;
   failure_ = FixedMessage("the program called {} on {}", call.name, path);
 }
 
@@ -413,10 +415,12 @@ void UndoRecorder::save_bytes(int descriptor, int64_t begin, int64_t end, int64_
 void UndoRecorder::save_entry(const std::string& path) {
   if (!find_status(get_parent(path)) || is_exempt_path(path)) return;
   const std::optional<struct stat> status = find_status(path);
-  if (status && S_ISDIR(status->st_mode))
+  if (status && S_ISDIR(status->st_mode)) {
+    new_directories_.erase(read_file_key(path));
     return append_record({.action = UndoAction::restore_directory,
                           .path = path,
                           .is_empty = is_empty_directory(path)});
+  }
   const auto [entry, is_first] = entries_.insert({read_file_key(get_parent(path)), path});
   if (is_first) call_entry_ = *entry;
   const bool is_saved = status && !is_new_file(path, *status);

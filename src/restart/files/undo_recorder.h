@@ -85,6 +85,8 @@ class UndoRecorder {
   std::map<FileKey, SavedFile> files_;
   // Their modification times have a record.
   std::set<FileKey> timed_files_;
+  // This process has created them, so the rollback removes them with their attributes.
+  std::set<FileKey> new_directories_;
   // The names that have a record.
   std::set<EntryKey> entries_;
   // All their bytes count as the job's.
