@@ -9,5 +9,7 @@ by the former (models). Both are open.
   before the code between the halves.
 - **Rejected, by reading.** A successor that goes on without its `flock` writes beside a holder that need not be blocked, which turns a
   hang into a damaged file.
+  Deferring it, as for the lock of an unfinished append, has that effect too: the successor's remaining writes precede its release of the Tidemark lock.
+  And whichever way it continued, the other rank has taken a restored lock, so the job would end unverified. Only a reservation gives status 0.
 - **Untried.** Reserve file locks job-wide, as appends are, with shared locks, ranges and `LOCK_NB`. Let a successor run between the
   halves of a barrier, which needs the previous barrier's view of each page.

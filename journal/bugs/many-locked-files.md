@@ -14,7 +14,8 @@ stress and limits (a model).
 - **A regression of that fix** (`expired_lock_conflict_ends_with_success`, from its tester, a model). A conflict was never stored: each epoch derived it again from the uses. Once the access had expired,
   a new epoch forgot the conflict, and a wrong result had status 0. The barrier's release now carries the mark to the rank's record.
 - **Open.** The summary's wildcard makes a resume unverified if its snapshot follows a restart within six barriers, and another rank has locked over 64 files in them (`own_locks_near_restart_make_resume_unverified`).
-  Exact keys have no bound in the manifest, and a node does not know whether another one has a restored lock.
+  Exact keys have no bound in the manifest, and a node does not know whether another one has a restored lock. Coarser keys do not help: 140 files fill nearly all of 256 buckets.
+  Dropping the wildcard once an arrival has carried the write would hide an access that is reported later. The exact keys would fit into the rank's list of files, which the resume does not read yet. All of this is from reading.
 - **Rejected.** A larger table. The root of the tree would hold every lock of the job, and get all of them again in each epoch.
 - **Cost.** A rank that takes a file lock in each step adds one log entry per step, and its keys to the barrier's arrival. A job without barriers keeps its keys.
 - **Measured.** One run each on a busy machine: 12 ranks wrote 38,400 locked files and 60 steps in 5 s, and 384,000 in 26 s. Both jobs then survived a crash with status 0.

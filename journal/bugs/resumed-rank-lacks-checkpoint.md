@@ -8,4 +8,5 @@ Finding: `crash_after_resume_in_split_barrier_loses_rank`, by the fixer of the r
 - **A regression, fixed.** The first version of the [cut](../decisions/snapshot-cut.md) extended it to all outputs inside the barrier, and 4 of 27 random
   jobs ended so. A rank with uncommitted writes now makes its cut before its first logged call after the release. Test:
   `test_output_after_release_leaves_resumed_rank_protected`. The bug remains new for an output after the release that precedes the rank's first write.
+- **Rejected, by reading.** An interval checkpoint before the first live output, which can hold uncommitted writes. `can_save_open_interval` requires a protected rank, and this one has neither a log nor a selected checkpoint.
 - **Not tried.** Installing the image and its log as the shard's selected checkpoint, which would close it.

@@ -24,4 +24,4 @@ A part whose `fsync` takes longer at the job's end stays in the directory until 
 
 The script, on a FUSE file system.
 
-The open finding `hung_snapshot_directory_ends_job` shows that a directory which stays hung ends the job. No fix was tried.
+A directory that stays hung has [its own entry](hung-snapshot-directory-ends-job.md).

@@ -13,4 +13,5 @@ A model read these further leads, and ran nothing for them:
 
 - A snapshot's image does not stay in `ReplayService::offers_`. `NodeRuntime::send_reply` withdraws it with the acknowledgement of its `CheckpointRequest`.
 - The 2 KB that each restore leaks are the previous `UndoJournal`, which `configure_undo_journal` keeps because a suspended thread may refer to it.
+  The `KeptDirectories` are kept likewise. A thread can be suspended after it has loaded the pointer and before it locks the mutex, so a free mutex does not show that the object is unused. No fix was built.
 - The rollback's plan ignores `.fuse_hidden` names, but `is_unlinked_nfs_path` knows only `.nfs` ones. No script shows a resume that this makes unverified.

@@ -27,7 +27,7 @@ on the same host does not wait for a killed owner.
 
 - One rename per second and node with ranks, from the first snapshot with images on.
 - A resume on other hosts after a crash waits 4.1 s. A stop removes the records.
-- A snapshot directory that hangs for over 3 s now stalls ranks without outputs too.
+- A snapshot directory that hangs for over 3 s now stalls ranks without outputs too. [A later fix](../bugs/hung-snapshot-directory-ends-job.md) limits that to nodes whose ranks may change files.
 
 ## Mistakes
 

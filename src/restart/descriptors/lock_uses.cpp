@@ -78,6 +78,21 @@ void record_lock_call(const Call& call) {
   if (type != F_UNLCK) record_held_lock(call.get_descriptor(), type == F_WRLCK);
 }
 
+bool is_lock_query(const Call& call) {
+  const auto command = static_cast<int>(call.arguments[1]);
+  return call.number == SYS_fcntl && (command == F_GETLK || command == F_OFD_GETLK) &&
+         call.arguments[2] != 0;
+}
+
+long execute_lock_query(const Call& call) {
+  // The kernel overwrites the type.
+  const bool is_exclusive = get_lock_type(call) == F_WRLCK;
+  const long result = call.execute_call();
+  if (result == 0 && get_lock_type(call) == F_UNLCK)
+    record_held_lock(call.get_descriptor(), is_exclusive);
+  return result;
+}
+
 void record_held_lock(int descriptor, bool is_exclusive) {
   const std::optional<LockedFile> file = identify_shared_file(descriptor);
   if (!file) return;

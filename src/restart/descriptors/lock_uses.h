@@ -19,6 +19,10 @@ inline constinit std::atomic<bool> has_taken_record_lock = false;
 void set_lock_use_table(PathUseTable* table, Rank rank);
 // Follows a successful call with Effect::lock.
 void record_lock_call(const Call& call);
+// Whether `call` is F_GETLK or F_OFD_GETLK.
+bool is_lock_query(const Call& call);
+// A lock that the query finds free counts as taken, because its holder may be restarting.
+long execute_lock_query(const Call& call);
 void record_held_lock(int descriptor, bool is_exclusive);
 // A subprocess may take any lock.
 void record_subprocess_locks();

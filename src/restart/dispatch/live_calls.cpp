@@ -221,6 +221,7 @@ long execute_with_sync(const Call& call) {
   const ExecutionScope scope(call);
   const int descriptor = call.get_descriptor();
   if (call.effect == Effect::lock) return execute_lock_call(call);
+  if (is_lock_query(call)) return execute_lock_query(call);
   const bool is_sync = call.number == SYS_fsync || call.number == SYS_fdatasync;
   const bool is_replacement =
       (call.number == SYS_dup2 || call.number == SYS_dup3) && call.arguments[1] != descriptor;
@@ -341,6 +342,7 @@ long execute_unrecorded_call(const Call& call) {
   if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
   DescriptorStatus descriptor = inspect_descriptor(call);
   check_host_path(call);
+  if (is_lock_query(call)) return execute_lock_query(call);
   if (call.effect == Effect::lock) {
     if (is_recorded_thread) return execute_lock_call(call);
     const long result = call.execute_call();
