@@ -12,3 +12,6 @@ Found by the testers of the core, of OpenMP regions and of signals, and by the a
   and the rows `uncommitted_pipeline`, `uncommitted_printing_command` and `sigterm_after_subprocess`.
 - **Still open.** `updated_host_mapping_loses_rank` now continues with the right value, but is unverified: its file is on the failed host's own
   disk. A crash while a subprocess runs stays unverified.
+- **An attempt at the first, not kept.** Without the check of a restored mapping's path, the rank kept the checkpoint's contents. After a second update of the file on all hosts it read 2
+  instead of 3, and nothing named that file. Mapping the new host's copy instead would assume that the other process updates both alike, which nothing shows. The script
+  also had a second cause of status 1 in that run: the rank's file `request` counts as an output on its host's own disk.

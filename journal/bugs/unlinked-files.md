@@ -39,6 +39,9 @@ The worker never learned whether its job has several hosts, so these rules appli
 | Rebuild the file from the ranks' logs | They have checksums of writes, and no order among ranks. The survivors would keep the old file |
 | Keep a hidden name, as NFS does | Jobs without a failure would change: `rmdir` fails, listings show it, and a killed job leaves it behind |
 
+The first option was built later, and not kept. A restore opened the file through another process's link, and `unlinked_file_opened_twice` passed. With both sharers on the failed node, all six
+ranks were reported as protected, and the job ended with 1. It would replace a true warning by a false promise, and help only jobs with several nodes on one host.
+
 **Tests.** `OpenFileTest`, `ALargeFileIsRestoredAfterItsRemoval`, `AnUnlinkedFileThatAnotherHostMayHaveOpenIsNotCopied`,
 `ACopyOfAnUnlinkedInputIsReadOnlyUntilTheNextGrant`, the two tests `AnUnlinkedMapping...` and
 the findings' scripts.

@@ -11,3 +11,6 @@ Finding: `tqdm_unprotects_rank`, by the tester of the clients (a model).
 - **Tests.** `unshared_semaphore_unprotects_rank`, and the finding's script, which needs tqdm.
 
 The open finding `named_semaphore_unprotects_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.
+
+**An attempt at it, not kept.** Checkpoints saved a named semaphore too if no other process mapped it. The finding then passed. In a second program, rank 0 opened that name and posted
+after rank 1's restart: rank 1 read 0 instead of 1, with status 0. No checkpoint can know who will open the name later, and a post between the checkpoint and the loss of a host leaves no record.
