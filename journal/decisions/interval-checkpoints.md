@@ -48,7 +48,8 @@ Each output makes five more system calls for the budget. `OutputRequest` has a n
 ## What is left
 
 `tiled_rank_output_after_event_loses_rank` stands for the cases without this checkpoint. Closing the windows of tiled arrays inside an interval
-would run their checks while other threads compute. More than 256 MiB of dirty pages would need the records in the checkpoint's file instead
+would run their checks while other threads compute, and [an attempt](../bugs/tiled-rank-output-after-event.md) failed on such a thread.
+More than 256 MiB of dirty pages would need the records in the checkpoint's file instead
 of its image, and would cost about as much as the commit. A signal handler may have interrupted `malloc`, which a restored process needs.
 
 ## Verification
