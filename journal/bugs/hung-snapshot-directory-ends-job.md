@@ -10,4 +10,4 @@ Findings: `hung_snapshot_directory_ends_job`, by the developer of the ownership 
 - **Rejected.** A lease only during each change. A superseded job could then read its rolled-back output, and end with 0. A timeout through the worker's disk thread, whose abandoned call would also block its checkpoints.
 - **Cost.** Each snapshot writes each rank's whole list, and its image has a copy. Barriers no longer write it. The list's name has changed, and only its own build reads it.
 - **Remaining.** A rank that changes a file must wait, because neither its record nor a mark can be written. The workers of a node where the lease applies wait even between their changes.
-- **Tests.** The findings. `ownership_test.py` checks that a superseded job still changes nothing.
+- **Tests.** The findings. `first_change_needs_journal_lease` checks that the first change still waits for an expired lease.
