@@ -128,11 +128,20 @@ TEST_F(CompilerSupport, SpanOfAPointerIsUsedOrRefused) {
       gfortran $option -fopenmp "$tests/bindings/compilers/component_spans.f90" \
         $(pkg-config --cflags --libs tidemark-fortran)
       ./a.out elements
-      for form in argument string intrinsic associate remapping polymorphic associated; do
+      for form in argument string intrinsic associate remapping polymorphic associated \
+          derived parent; do
         ./a.out $form 2>&1 | grep -c -e '^right' -e '^At line [0-9]* of file .*component_spans'
       done
     done)sh");
-  EXPECT_THAT(output, testing::MatchesRegex("(right\n(1\n){7}){2}"));
+  EXPECT_THAT(output, testing::MatchesRegex("(right\n(1\n){9}){2}"));
+}
+
+// The other pointer assignments of that file must compile.
+TEST_F(CompilerSupport, PointerToAPartOfAComplexComponentIsRefused) {
+  EXPECT_EQ(run_with_installation(R"sh(
+    gfortran -c "$tests/bindings/compilers/complex_parts.f90" \
+      $(pkg-config --cflags tidemark-fortran) 2>&1 | grep -o '! [a-z]*$')sh"),
+            "! refused\n! refused\n! refused\n");
 }
 
 TEST_F(CompilerSupport, TransferOfAComponentIsRight) {

@@ -1,5 +1,8 @@
-// gfortran passes three forms of section wrongly, with any memory. This pass makes them errors.
+// gfortran passes some forms of section wrongly, with any memory. This pass makes them errors.
 #include "gfortran_plugin.h"
+
+// The front end exports it. NOLINTNEXTLINE(readability-identifier-naming)
+[[gnu::weak]] tree gfc_get_element_type(tree descriptor_type);
 
 namespace {
 
@@ -82,6 +85,86 @@ tree find_descriptor(tree reference) {
                                                                                    : NULL_TREE;
 }
 
+// For `cells%velocity` of a derived type, a polymorphic argument gets the descriptor of `cells`.
+// `table` is the virtual table of the argument, which may belong to another file.
+void insert_record_check(gimple_stmt_iterator& position, tree table, tree descriptor) {
+  tree record_size = TYPE_SIZE_UNIT(gfc_get_element_type(TREE_TYPE(descriptor)));
+  if (record_size == NULL_TREE || TREE_CODE(record_size) != INTEGER_CST) return;
+  insert_runtime_check(
+      position,
+      {fold_build2(LT_EXPR, boolean_type_node, fold_convert(sizetype, build_member(table, "_size")),
+                   record_size)},
+      "gfortran passes whole records instead of this component to a polymorphic argument; assign "
+      "the component to an array, and pass that");
+}
+
+// Whether `reference` is a component of one of the program's derived types. The records for common
+// blocks, OpenMP regions and host variables have no name, or one with a period.
+bool is_program_component(tree reference) {
+  if (TREE_CODE(reference) != COMPONENT_REF) return false;
+  tree name = TYPE_IDENTIFIER(TREE_TYPE(TREE_OPERAND(reference, 0)));
+  return name != NULL_TREE && strchr(IDENTIFIER_POINTER(name), '.') == nullptr;
+}
+
+bool has_element_prefix(tree descriptor, const char* prefix) {
+  const char* const name = find_element_type_name(TREE_TYPE(descriptor));
+  return name != nullptr && strncmp(name, prefix, strlen(prefix)) == 0;
+}
+
+// Before release 14, `p => grid%waves%im` is compiled exactly like `p => grid%waves%re`. This class
+// refuses a real pointer that gets the elements of a complex array component.
+class ComplexPartChecker {
+ public:
+  void visit_assignment(gimple* statement) {
+    tree target = gimple_assign_lhs(statement);
+    tree value = gimple_assign_rhs1(statement);
+    if (TREE_CODE(value) == VIEW_CONVERT_EXPR) value = TREE_OPERAND(value, 0);
+    if (find_member_owner(target, "span") != NULL_TREE) last_span_ = value;
+    if (!has_complex_elements(value)) return;
+    tree owner = find_member_owner(target, "data");
+    tree descriptor = owner == NULL_TREE ? target : owner;
+    if (TREE_CODE(target) == SSA_NAME || (VAR_P(target) && DECL_NAME(target) == NULL_TREE)) {
+      complex_values_.add(target);
+    } else if (has_element_prefix(descriptor, "real(") && !has_name_prefix(descriptor, "parm.") &&
+               (owner == NULL_TREE || has_complex_span(owner))) {
+      error_at(gimple_location(statement),
+               "gfortran would associate this pointer with the real parts, even for %<%%im%>; "
+               "associate a complex pointer with the component, and use its part");
+    }
+  }
+
+ private:
+  // The span precedes the data. It is smaller for C_F_POINTER, and larger for `cells%waves(2)%re`.
+  bool has_complex_span(tree descriptor) {
+    if (last_span_ == NULL_TREE) return false;
+    if (complex_values_.contains(last_span_)) return true;
+    return tree_fits_shwi_p(last_span_) &&
+           tree_to_shwi(last_span_) ==
+               2 * int_size_in_bytes(gfc_get_element_type(TREE_TYPE(descriptor)));
+  }
+
+  // Whether `value` is the descriptor or the span of a complex array component, or an address in
+  // it.
+  bool has_complex_elements(tree value) {
+    if (TREE_CODE(value) == ADDR_EXPR) {
+      tree element = TREE_OPERAND(value, 0);
+      if (TREE_CODE(TREE_TYPE(element)) != COMPLEX_TYPE) return false;
+      if (TREE_CODE(element) == ARRAY_REF && is_program_component(TREE_OPERAND(element, 0)))
+        return true;
+      tree pointer = get_base_pointer(element);
+      return pointer != NULL_TREE && complex_values_.contains(pointer);
+    }
+    if (tree owner = find_member_owner(value, "data")) value = owner;
+    if (tree owner = find_member_owner(value, "span")) value = owner;
+    return complex_values_.contains(value) ||
+           (is_program_component(value) && has_element_prefix(value, "complex("));
+  }
+
+  // The temporaries with the span of a complex array component, or an address in it.
+  hash_set<tree> complex_values_;
+  tree last_span_ = NULL_TREE;
+};
+
 // For RANK (*), gfortran passes the descriptor itself to an argument that expects its data.
 void repair_assumed_size_argument(gimple_stmt_iterator& call, unsigned index, tree dummy_type) {
   tree argument = gimple_call_arg(gsi_stmt(call), index);
@@ -103,7 +186,7 @@ class SectionChecker {
     for (auto iterator = gsi_start(body); !gsi_end_p(iterator); gsi_next(&iterator)) {
       // A branch may have replaced the data by a packed copy.
       if (gimple_code(gsi_stmt(iterator)) == GIMPLE_LABEL) descriptors_.empty();
-      if (is_gimple_assign(gsi_stmt(iterator))) visit_assignment(gsi_stmt(iterator));
+      if (is_gimple_assign(gsi_stmt(iterator))) visit_assignment(iterator);
       if (is_program_call(gsi_stmt(iterator))) visit_call(iterator);
     }
     gimple_set_body(current_function_decl, body);
@@ -116,10 +199,12 @@ class SectionChecker {
            (is_associate_name(value) || associate_sections_.contains(value));
   }
 
-  void visit_assignment(gimple* statement) {
+  void visit_assignment(gimple_stmt_iterator& iterator) {
+    gimple* const statement = gsi_stmt(iterator);
     tree target = gimple_assign_lhs(statement);
     tree value = gimple_assign_rhs1(statement);
-    if (TREE_CODE(target) == COMPONENT_REF) visit_container_member(statement, target, value);
+    if (GCCPLUGIN_VERSION_MAJOR < 14) complex_parts_.visit_assignment(statement);
+    if (TREE_CODE(target) == COMPONENT_REF) visit_container_member(iterator, target, value);
     tree descriptor = find_descriptor(value);
     if (descriptor != NULL_TREE && is_associated_descriptor(descriptor)) {
       descriptors_.put(target, descriptor);
@@ -134,13 +219,19 @@ class SectionChecker {
   }
 
   // For `cells%depth`, a class(*) argument gets the component's type and the descriptor of `cells`.
-  void visit_container_member(gimple* statement, tree member, tree value) {
+  void visit_container_member(gimple_stmt_iterator& iterator, tree member, tree value) {
     tree container = TREE_OPERAND(member, 0);
     if (!has_name_prefix(container, "class.")) return;
     if (is_intrinsic_type_table(value)) intrinsic_containers_.add(container);
+    if (TREE_CODE(value) == ADDR_EXPR && has_name_prefix(TREE_OPERAND(value, 0), "__vtab_"))
+      tables_.put(container, TREE_OPERAND(value, 0));
+    if (TREE_CODE(value) == VIEW_CONVERT_EXPR) value = TREE_OPERAND(value, 0);
     const char* const type_name = find_element_type_name(TREE_TYPE(value));
-    if (!intrinsic_containers_.contains(container) || !is_derived_type_name(type_name)) return;
-    error_at(gimple_location(statement),
+    const tree* const table = tables_.get(container);
+    if (table == nullptr || !is_derived_type_name(type_name)) return;
+    if (!intrinsic_containers_.contains(container))
+      return insert_record_check(iterator, *table, value);
+    error_at(gimple_location(gsi_stmt(iterator)),
              "gfortran would pass the first component of type %qs to this polymorphic argument; "
              "associate a pointer with the component, and pass that",
              type_name);
@@ -173,6 +264,9 @@ class SectionChecker {
   hash_set<tree> associate_sections_;
   // The temporaries for class(*) arguments of an intrinsic type.
   hash_set<tree> intrinsic_containers_;
+  // From the temporary for a polymorphic argument to its virtual table, if that is constant.
+  hash_map<tree, tree> tables_;
+  ComplexPartChecker complex_parts_;
 };
 
 struct SectionCheckPass : gimple_opt_pass {

@@ -59,6 +59,10 @@ tree compare(tree_code code, tree first, tree second) {
   return fold_build2(code, boolean_type_node, first, second);
 }
 
+tree build_presence_test(tree argument) {
+  return compare(NE_EXPR, argument, build_zero_cst(TREE_TYPE(argument)));
+}
+
 tree build_data_test(tree descriptor) {
   return compare(NE_EXPR, build_member(descriptor, "data"), null_pointer_node);
 }
@@ -288,8 +292,7 @@ class SpanVisitor {
       tree descriptor = find_argument_descriptor(argument);
       tree origin = descriptor == NULL_TREE ? NULL_TREE : find_origin(descriptor);
       if (origin == NULL_TREE) continue;
-      insert_span_check(origin, descriptor,
-                        compare(NE_EXPR, argument, build_zero_cst(TREE_TYPE(argument))));
+      insert_span_check(origin, descriptor, build_presence_test(argument));
     }
   }
 
@@ -301,21 +304,25 @@ class SpanVisitor {
   }
 
   // For ASSOCIATED(p, cells%depth), the library gets the descriptor of `cells`. It returns false if
-  // the element sizes differ, which is certainly right only if `p` begins outside the first cell.
+  // the addresses or spans differ, which is certainly right only if `p` begins outside the first
+  // cell.
   void check_association_query(gimple* call) {
     tree pointer = find_argument_descriptor(gimple_call_arg(call, 0));
     tree target = find_argument_descriptor(gimple_call_arg(call, 1));
-    if (pointer == NULL_TREE || !has_name_prefix(target, "parm.") ||
+    if (pointer == NULL_TREE || target == NULL_TREE ||
         strcmp(find_element_type_name(TREE_TYPE(pointer)),
                find_element_type_name(TREE_TYPE(target))) == 0) {
       return;
     }
     tree distance = size_binop(MINUS_EXPR, read_index(pointer, "data"), read_index(target, "data"));
-    tree cell_size = build_element_size(target);
+    tree cell_size = read_index(build_member(target, "dtype"), "elem_len");
     insert_runtime_check(
         iterator_,
-        {compare(GE_EXPR, distance, ssize_int(0)), compare(LT_EXPR, distance, cell_size),
-         build_data_test(pointer),
+        {build_presence_test(gimple_call_arg(call, 1)), build_data_test(target),
+         build_data_test(pointer), compare(GE_EXPR, distance, ssize_int(0)),
+         compare(LT_EXPR, distance, cell_size),
+         compare(TRUTH_OR_EXPR, compare(NE_EXPR, distance, ssize_int(0)),
+                 compare(NE_EXPR, read_index(pointer, "span"), read_index(target, "span"))),
          compare(NE_EXPR, read_index(build_member(pointer, "dtype"), "elem_len"), cell_size)},
         "gfortran omits the component from the target of ASSOCIATED; associate a second pointer "
         "with the component, and compare the two");

@@ -5,6 +5,9 @@ module span_forms
   type :: flux
     real(8) :: east, north
   end type
+  type, extends(flux) :: dated_flux
+    real(8) :: time
+  end type
   type :: cell
     real(8) :: bed
     complex(8) :: wave
@@ -114,6 +117,8 @@ program use_spans
   character(3), pointer :: names(:)
   class(flux), pointer :: fluxes(:)
   real(8), pointer :: depths(:)
+  type(cell), pointer :: cell_pointer(:)
+  type(dated_flux), target :: dated_fluxes(2) = [dated_flux(10, 0, 0), dated_flux(20, 0, 0)]
   character(16) :: form
   integer :: index
 
@@ -127,6 +132,14 @@ program use_spans
   case ('elements')
     call use_elements(waves, names, fluxes)
     if (associated(depths, other_cells%depth)) stop 'associated with other cells'
+    fluxes => dated_fluxes
+    if (.not. associated(fluxes, dated_fluxes)) stop 'not associated with the extension'
+    call check_fluxes(dated_fluxes)
+  case ('derived')
+    call check_fluxes(cells%outflow)
+  case ('parent')
+    cell_pointer => cells
+    if (.not. associated(depths, cell_pointer%depth)) stop 'not associated'
   case ('associated')
     if (.not. associated(depths, cells%depth)) stop 'not associated'
   case default
