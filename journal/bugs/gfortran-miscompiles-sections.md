@@ -42,7 +42,7 @@ the program stops with the line if the span exceeds the element size and there a
 What remains is `is_contiguous`, deferred lengths, which are mostly wrong for plain targets too, and with release 14 copies of a module's polymorphic pointer. No program with a plain target got an error. Five with release 12, and nine with 14, had been right and now stop: all are `associated` with a section of a component.
 
 - The first version read the span of temporaries and of all class containers. gfortran leaves some uninitialized, which gave a false error. A polymorphic pointer's span now counts only if its assignment has stored a copy in `dtype.version`.
-- Release 16 stores the element size 1 for a module's pointer with a deferred length, so the scaling made right programs wrong. Release 10 got false errors for such pointers, and for `shape`. The pass runs only in releases 12 to 14, of which 13 was not tried.
+- Release 16 stores the element size 1 for a module's pointer with a deferred length, so the scaling made right programs wrong. Release 10 got false errors for such pointers, and for `shape`. The pass runs only in releases 12 to 14.
 - `associated(p, cells%depth)` gets the descriptor of `cells` without the component's offset. It is an error if `p` begins in the first cell, because only then can the answer be true. That includes a pointer to another component, for which false was right.
 - Under `rank (*)`, gfortran passed the descriptor in place of its data, which the plugin now substitutes.
 - Cost: a few comparisons per call with a noncontiguous pointer. A stencil over such pointers has as many instructions as before. A loop of two operations over a polymorphic pointer took 0.64, 0.63 and 0.57 s instead of 0.63, 0.50 and 0.53,
@@ -56,3 +56,14 @@ Of 110 forms, 37 agreed with flang 22 without the plugin, 61 with the earlier on
 
 **Two more forms** (`fortran_contiguous_associate_is_miscompiled`, from the tester of clients and paging, a model). An associate name for a `contiguous` argument now has the test of strides too.
 Only the third member of the front end's `lang_type` shows that attribute, which was checked with release 12 only. The part of a complex array for a pointer argument is a compile error.
+
+**Three more forms**, from the tester of the manual's pages on clients, a model. Each was run with releases 12, 13 and 14.
+
+| Form | What the front end emits | Fix in the plugin |
+|---|---|---|
+| `cells%velocity` of a derived type, for a polymorphic argument | The component's virtual table with the descriptor of `cells` | An error with the line if the table's size is below that of a cell. An argument of assumed rank is built in another way, and is missed |
+| `associated(p, pointer%depth)` | The descriptor of `pointer` itself | The check no longer requires a temporary descriptor |
+| `p => grid%waves%im`, before release 14 | The same code as for `%re` | A compile error, which `%re` gets too, although it was right |
+
+The first version of the last check refused `c_f_pointer(c_loc(grid%waves), p, ...)`, which only its span distinguishes. The first check of `associated` compared element sizes, whereas the library compares spans,
+so it stopped a polymorphic pointer to a whole array of an extension. The tests are `CompilerSupport.SpanOfAPointerIsUsedOrRefused` and `CompilerSupport.PointerToAPartOfAComplexComponentIsRefused`.
