@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include "common/subprocess.h"
 #include "node/wrappers/command_processes.h"
@@ -27,6 +28,18 @@ TEST(CommandMark, CommandsWithEqualSmallLimitsAreDistinguished) {
   wait_for_environment(own);
   EXPECT_THAT(list_marked_processes(own_mark),
               testing::ElementsAre(testing::Field(&ProcessInfo::process_id, own.get_process_id())));
+}
+
+TEST(CommandMark, ReadsTheProcessorTimeOfATracer) {
+  const Subprocess tracer(
+      {.command = {"sh", "-c", "printf $0 >/proc/self/comm; while :; do :; done",
+                   kTracerProcessName}});
+  while (read_process_info(tracer.get_process_id()).value().name != kTracerProcessName ||
+         read_process_info(tracer.get_process_id()).value().processor_time_ticks == 0) {
+    ::sched_yield();
+  }
+  EXPECT_GT(read_tracer_time(::getpid()).count(), 0);
+  EXPECT_EQ(read_tracer_time(tracer.get_process_id()).count(), 0);
 }
 
 TEST(CommandMark, OnlyAMarkedReaderOfTheOutputIsAFilter) {

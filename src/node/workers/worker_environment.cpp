@@ -192,6 +192,10 @@ void add_output_trace(SubprocessOptions& process, const NodeOptions& options,
                       const WorkerStart& start) {
   if (start.replay || !has_other_hosts(options)) return;
   process.environment.push_back(fmt::format("{}=1", kTraceOutputsVariable));
+  // `git status` would rewrite the index on each host, only to update the times in it. No rank
+  // could take that output to another host.
+  if (std::getenv("GIT_OPTIONAL_LOCKS") == nullptr)
+    process.environment.emplace_back("GIT_OPTIONAL_LOCKS=0");
   // Any other restart runs the wrappers again.
   if (options.restart.mode != RestartMode::automatic) return;
   // With a setup trap, the library is the command's first code. The node reports an absent program.

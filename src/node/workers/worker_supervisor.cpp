@@ -13,6 +13,7 @@
 #include "channel/setup_announcer.h"
 #include "node/checkpoints/descriptor_reserve.h"
 #include "node/workers/process_launcher.h"
+#include "node/wrappers/command_processes.h"
 
 namespace tidemark {
 namespace {
@@ -582,9 +583,19 @@ std::optional<Rank> WorkerSupervisor::find_uninitialized_worker() const {
   if (!setup_time) return std::nullopt;
   const auto timeout = options_.start_timeout + ReplayWatchdog::kMaxSlowdown * *setup_time;
   for (const auto& [rank, worker] : workers_) {
-    if (!worker.is_initialized && !worker.has_replayed && !worker.is_exit_deferred &&
-        worker.running_time > timeout)
-      return rank;
+    const auto is_overdue = [&, &worker = worker] {
+      return worker.running_time > timeout + worker.trace_delay;
+    };
+    if (worker.is_initialized || worker.has_replayed || worker.is_exit_deferred || !is_overdue())
+      continue;
+    // A traced process waits several times as long as its tracer computes. The bound ends an
+    // endless loop of system calls.
+    constexpr int kDelayPerTracerTime = 16;
+    constexpr int kMaxTraceSlowdown = 64;
+    worker.trace_delay = std::min<std::chrono::milliseconds>(
+        kDelayPerTracerTime * read_tracer_time(worker.process->get_process_id()),
+        kMaxTraceSlowdown * timeout);
+    if (is_overdue()) return rank;
   }
   return std::nullopt;
 }

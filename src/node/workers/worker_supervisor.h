@@ -174,6 +174,8 @@ class WorkerSupervisor {
     std::string local_output_path;
     // From its HostDependency.
     std::string host_dependency;
+    // The last estimate of what the trace of its wrappers has cost.
+    mutable std::chrono::milliseconds trace_delay{};
     // The offsets at its ShellCommandStarted, until ShellCommandEnded.
     std::optional<StreamOffsets> shell_command_offsets;
     std::optional<uint64_t> shell_command_tee_offset;

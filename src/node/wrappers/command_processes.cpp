@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -66,6 +67,8 @@ bool ProcessInfo::is_running() const {
 
 std::optional<ProcessInfo> read_process_info(pid_t process_id) {
   // Indices of the fields that follow the name.
+  constexpr size_t kUserTimeIndex = 11;
+  constexpr size_t kSystemTimeIndex = 12;
   constexpr size_t kThreadCountIndex = 17;
   constexpr size_t kStartTimeIndex = 19;
   const std::string text = read_proc_file(process_id, "stat");
@@ -81,7 +84,19 @@ std::optional<ProcessInfo> read_process_info(pid_t process_id) {
                      .name = text.substr(name_begin, name_end - name_begin),
                      .state = text[name_end + 2],
                      .thread_count = parse_integer<unsigned>(fields[kThreadCountIndex]),
-                     .start_time_ticks = parse_integer<uint64_t>(fields[kStartTimeIndex])};
+                     .start_time_ticks = parse_integer<uint64_t>(fields[kStartTimeIndex]),
+                     .processor_time_ticks = parse_integer<uint64_t>(fields[kUserTimeIndex]) +
+                                             parse_integer<uint64_t>(fields[kSystemTimeIndex])};
+}
+
+std::chrono::milliseconds read_tracer_time(pid_t process_id) {
+  uint64_t tick_count = 0;
+  for_each_numeric_entry("/proc", [&](int candidate_id) {
+    const std::optional<ProcessInfo> process = read_process_info(candidate_id);
+    if (process && process->parent_id == process_id && process->name == kTracerProcessName)
+      tick_count += process->processor_time_ticks;
+  });
+  return std::chrono::milliseconds(tick_count * 1000 / ::sysconf(_SC_CLK_TCK));
 }
 
 std::vector<ProcessInfo> list_marked_processes(const CommandMark& mark) {

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -33,6 +34,7 @@ struct ProcessInfo {
   char state = 0;
   unsigned thread_count = 0;
   uint64_t start_time_ticks = 0;
+  uint64_t processor_time_ticks = 0;
 
   // It is false for a zombie, and for a later process with the same ID.
   bool is_running() const;
@@ -43,6 +45,8 @@ std::optional<ProcessInfo> read_process_info(pid_t process_id);
 // below all marks, or whose limit is too small to be unique, must have started with the mark's
 // entry.
 std::vector<ProcessInfo> list_marked_processes(const CommandMark& mark);
+// Returns the processor time of the tracers that are children of the process.
+std::chrono::milliseconds read_tracer_time(pid_t process_id);
 
 struct OpenDescriptor {
   int number = 0;

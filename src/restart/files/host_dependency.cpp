@@ -125,11 +125,12 @@ class SetupFiles {
     }
   }
 
-  void track_changed_files() {
+  // Returns whether the setup has opened any.
+  bool track_changed_files() {
     const std::scoped_lock lock(mutex_);
     const std::unique_ptr<std::map<std::string, struct stat>> statuses(
         std::exchange(statuses_, nullptr));
-    if (statuses == nullptr) return;
+    if (statuses == nullptr) return false;
     for (const auto& [path, first_status] : *statuses) {
       struct stat status {};
       call_kernel(SYS_stat, path.c_str(), &status);
@@ -139,6 +140,7 @@ class SetupFiles {
                      OutputChange::addition);
       }
     }
+    return true;
   }
 
  private:
@@ -147,6 +149,12 @@ class SetupFiles {
 };
 
 constinit SetupFiles setup_files;
+
+// A wrapper may run programs that load the library and never become the rank.
+[[gnu::destructor]] void report_helper_outputs() {
+  if (is_in_setup() && has_command_tracer())
+    return_command_changes(setup_files.track_changed_files());
+}
 
 void track_setup_path(int directory, const char* path, SetupPathUse use) {
   if (use == SetupPathUse::input) {
@@ -204,7 +212,7 @@ void begin_setup_tracking(bool has_earlier_code) {
   if (!has_earlier_code) initial_child_fault_count = get_child_fault_count();
   // The tracer is no subprocess of the program.
   const long fault_count = get_child_fault_count();
-  SubprocessTracer::end_command_trace();
+  take_command_changes();
   initial_child_fault_count += get_child_fault_count() - fault_count;
   setup_process_id = get_real_process_id();
   set_path_observer(track_setup_path);
@@ -217,6 +225,7 @@ void end_setup_tracking() {
   get_subprocess_tracer().detach_calling_thread();
   setup_files.track_changed_files();
   if (get_child_fault_count() != initial_child_fault_count) add_subprocess_dependency();
+  end_command_trace();
 }
 
 bool is_in_setup() { return setup_process_id != 0 && get_real_process_id() == setup_process_id; }

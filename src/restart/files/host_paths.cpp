@@ -279,6 +279,14 @@ bool is_common_path(std::string_view path) {
 
 bool is_on_shared_volume(const std::string& path) { return host_paths.is_on_shared_volume(path); }
 
+bool try_claim_common_file(const std::string& path) {
+  struct stat status {};
+  call_kernel(SYS_lstat, path.c_str(), &status);
+  return S_ISREG(status.st_mode) && status.st_nlink == 1 && is_unchanged_since_start(status) &&
+         is_common_path(path) &&
+         !host_paths.check_path(AT_FDCWD, path, PathAccess::replace, /*follows_link=*/false);
+}
+
 void record_displaced_gap() {
   host_paths.record_displaced_start();
   setup_paths.record_gap();

@@ -27,6 +27,9 @@ bool is_common_path(std::string_view path);
 // Whether `path` exists in a common directory that has been one and the same directory on all hosts
 // of the rank, like a volume that the containers of one machine share.
 bool is_on_shared_volume(const std::string& path);
+// Checks and records the replacement of `path` like that by a live call. Returns false unless it is
+// a regular file in a common directory that has not changed on this host during the job.
+bool try_claim_common_file(const std::string& path);
 // Returns what check_host_path() would report for `argument` on another host. It records nothing.
 std::optional<FixedMessage> predict_violation(const PathArgument& argument);
 

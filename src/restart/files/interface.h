@@ -14,7 +14,8 @@
 namespace tidemark {
 
 // For a process that executes the job's command next. Its changes of files, and those of its
-// descendants, are traced until one of them calls begin_setup_tracking().
+// descendants, are traced until one of them calls end_setup_tracking(), except for a process
+// after its begin_setup_tracking().
 void trace_command();
 // These enclose the program's code before install_call_filter(), for find_host_dependency().
 // `has_earlier_code` means that code has already run which no restart runs again.

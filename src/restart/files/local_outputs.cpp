@@ -65,7 +65,11 @@ PathUseTable::Entry get_creation_entry(std::string_view path) {
 
 // Another rank of this node, which may outlive this one, must not replace the file unnoticed.
 bool create_output(const std::string& path, const OutputCopy& copy) {
-  return output_table != nullptr && output_table->insert_entry(get_creation_entry(path)) &&
+  if (output_table == nullptr || !output_table->insert_entry(get_creation_entry(path)))
+    return false;
+  if (copy.create_file(path)) return true;
+  // This host still has the file that the rank has replaced on the earlier one.
+  return try_claim_common_file(path) && call_kernel(SYS_unlink, path.c_str()) == 0 &&
          copy.create_file(path);
 }
 
@@ -163,6 +167,14 @@ std::shared_ptr<OutputCopy> find_output_copy(std::string_view path) {
       copy = entry->second.copy;
   });
   return copy;
+}
+
+std::vector<std::string> list_local_outputs() {
+  std::vector<std::string> paths;
+  access_local_outputs([&](const LocalOutputs& outputs) {
+    for (const auto& [path, output] : outputs) paths.push_back(path);
+  });
+  return paths;
 }
 
 std::vector<std::shared_ptr<OutputCopy>> update_output_copies() {

@@ -43,6 +43,7 @@ void remove_local_outputs(std::string_view path);
 bool rename_local_output(const std::string& source, const std::string& target);
 // Returns null if `path` is no output, or has no copy.
 std::shared_ptr<OutputCopy> find_output_copy(std::string_view path);
+std::vector<std::string> list_local_outputs();
 // Reads the outputs on this host as far as there is room, and returns their valid copies.
 std::vector<std::shared_ptr<OutputCopy>> update_output_copies();
 // Follows record_scratch_directory(). The setup only adds outputs.

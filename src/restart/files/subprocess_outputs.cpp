@@ -1,6 +1,7 @@
 #include "restart/files/subprocess_outputs.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "common/file_systems.h"
 #include "restart/descriptors/descriptor_table.h"
@@ -12,9 +13,15 @@
 #include "restart/log/path_lock.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/process/interface.h"
+#include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
+
+// It has the process ID of the tracer of the job's command.
+constexpr const char* kCommandTracerVariable = "TIDEMARK_COMMAND_TRACER";
+
+constinit SubprocessTracer command_tracer;
 
 // A checkpoint has the contents of a redirected standard stream.
 bool is_standard_stream(const struct stat& status) {
@@ -96,8 +103,29 @@ void trace_command() {
   // A sanitizer's functions need the thread-local storage that the tracer lacks.
   if (find_instrumentation()) return;
   get_subprocess_tracer().start_tracer(nullptr, TraceScope::command);
+  ::setenv(kCommandTracerVariable,
+           FixedMessage("{}", get_subprocess_tracer().get_process_id()).get_text(), 1);
   get_subprocess_tracer().attach_calling_thread();
 }
+
+void take_command_changes() {
+  const char* const tracer_id = std::getenv(kCommandTracerVariable);
+  command_tracer.leave_command_trace(tracer_id != nullptr ? parse_integer<int>(tracer_id) : 0);
+}
+
+bool has_command_tracer() { return command_tracer.has_started(); }
+
+void return_command_changes(bool has_open_outputs) {
+  if (find_instrumentation()) return;
+  collect_subprocess_outputs();
+  const std::vector<std::string> paths = list_local_outputs();
+  if (paths.empty() && !has_open_outputs) return;
+  // The tracer also records the open files, whose streams the C library flushes later.
+  command_tracer.attach_calling_thread();
+  for (const std::string& path : paths) SubprocessTracer::report_change(path.c_str());
+}
+
+void end_command_trace() { command_tracer.end_command_trace(); }
 
 void trace_setup_subprocess() {
   // It also finds a process that is traced already, such as a child.

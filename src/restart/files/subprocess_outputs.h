@@ -42,6 +42,16 @@ void apply_output_changes(const OutputChanges& changes, bool is_omitted);
 // Precedes mark_outputs_on_earlier_host(), and the reset of the tracer.
 void record_uncollected_outputs();
 
+// For a process that has loaded the library. It takes the changes that its wrappers have made.
+void take_command_changes();
+// Whether the wrappers are still traced, as far as this process knows.
+bool has_command_tracer();
+// For one that exits without tdm_init_worker. It passes its outputs on to the rank's process, with
+// its open files if `has_open_outputs`.
+void return_command_changes(bool has_open_outputs);
+// For the rank's process.
+void end_command_trace();
+
 // Precedes the creation of a process by the setup.
 void trace_setup_subprocess();
 

@@ -18,14 +18,17 @@
 namespace tidemark {
 namespace {
 
-// A child sends it to be traced. Real-time signals are queued, each with its sender.
+// A child sends it to be traced, and with the sender 0 it ends the tracer.
+// Real-time signals are queued, each with its sender.
 constexpr int kAttachSignal = 40;
 // The tracer answers getppid() with this argument by kAttachedResult.
 constexpr long kAttachQuery = 0x7d37'7ace;
 constexpr long kAttachedResult = -EISCONN;
-// With this one, the tracer of a command copies its changes to the address in the second argument,
-// and exits. Any other tracer detaches the calling thread.
+// With this one, the tracer detaches the calling thread. That of a command first copies its changes
+// to the address in the second argument, and exits unless the third one is set.
 constexpr long kEndQuery = kAttachQuery + 1;
+// With this one, the tracer records the path in the second argument as changed.
+constexpr long kChangeQuery = kAttachQuery + 2;
 constexpr timespec kPollInterval{0, 100'000};
 
 constexpr long kTraceOptions = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
@@ -160,7 +163,36 @@ bool is_privileged_program(int thread_id, const PathArgument& argument, std::str
   return false;
 }
 
-[[noreturn]] void send_changes_and_exit(int thread_id, uintptr_t address) {
+void record_finished_change(int thread_id, uintptr_t address) {
+  const std::optional<std::string_view> path = read_tracee_path(thread_id, address);
+  PathWalk walk(thread_id, AT_FDCWD, path.value_or(""), /*follows_link=*/false);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    PathEntry earlier_entry = *entry;
+    earlier_entry.status.st_ino = 0;
+    if (entry->is_target) traced_changes.add_entry(earlier_entry, PathAccess::change);
+  }
+}
+
+long send_attach_signal(int tracer_id, int thread_id) {
+  siginfo_t info{};
+  info.si_code = SI_QUEUE;
+  info.si_pid = thread_id;
+  return call_kernel(SYS_rt_sigqueueinfo, tracer_id, kAttachSignal, &info);
+}
+
+// Whether the process has this name, and is no zombie. A zombie has no tracees.
+bool is_live_tracer(int process_id) {
+  bool has_name = false;
+  bool is_live = false;
+  for_each_line(FixedMessage("/proc/{}/status", process_id).get_text(), [&](std::string_view line) {
+    const std::string_view key = take_word(line);
+    if (key == "Name:") has_name = take_word(line) == kTracerProcessName;
+    if (key == "State:") is_live = take_word(line) != "Z";
+  });
+  return has_name && is_live;
+}
+
+void send_changes(int thread_id, uintptr_t address) {
   const std::span<std::byte> bytes = traced_changes.get_bytes();
   // The size is first, and must not be there without the entries.
   for (size_t offset = (bytes.size() + sizeof(long) - 1) / sizeof(long) * sizeof(long);
@@ -170,7 +202,6 @@ bool is_privileged_program(int thread_id, const PathArgument& argument, std::str
     std::memcpy(&word, bytes.data() + offset, sizeof word);
     if (call_kernel(SYS_ptrace, PTRACE_POKEDATA, thread_id, address + offset, word) != 0) break;
   }
-  while (true) call_kernel(SYS_exit, 0);
 }
 
 }  // namespace
@@ -244,11 +275,35 @@ void SubprocessTracer::attach_calling_thread() {
   if (tracer_id_ > 0) request_attachment(get_real_thread_id());
 }
 
-void SubprocessTracer::end_command_trace() {
-  call_kernel(SYS_getppid, kEndQuery, traced_changes.get_bytes().data());
+void SubprocessTracer::leave_command_trace(int tracer_id) {
+  // In another PID namespace the ID is void, and the tracer has to end at once.
+  if (read_status_field("Pid:", 10) == static_cast<unsigned>(get_real_process_id()) &&
+      is_live_tracer(tracer_id)) {
+    tracer_id_ = tracer_id;
+    // An earlier process with the library has executed or started this program.
+    if (read_status_field("TracerPid:", 10) != static_cast<unsigned>(tracer_id)) {
+      call_kernel(SYS_getppid, kEndQuery, nullptr);
+      attach_calling_thread();
+    }
+  }
+  call_kernel(SYS_getppid, kEndQuery, traced_changes.get_bytes().data(), has_started() ? 1 : 0);
   // The tracer is a child of this process unless a wrapper has forked.
   siginfo_t info{};
   call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | __WCLONE, nullptr);
+}
+
+void SubprocessTracer::report_change(const char* path) {
+  call_kernel(SYS_getppid, kChangeQuery, path);
+}
+
+void SubprocessTracer::end_command_trace() {
+  const int tracer_id = tracer_id_.exchange(0);
+  if (tracer_id <= 0) return;
+  if (is_live_tracer(tracer_id) && send_attach_signal(tracer_id, 0) == 0) {
+    while (is_live_tracer(tracer_id)) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+  }
+  siginfo_t info{};
+  call_kernel(SYS_waitid, P_PID, tracer_id, &info, WEXITED | WNOHANG | __WCLONE, nullptr);
 }
 
 void SubprocessTracer::detach_calling_thread() {
@@ -264,10 +319,7 @@ void SubprocessTracer::request_attachment(int thread_id) {
   // Under Yama, only an ancestor may attach by default.
   call_kernel(SYS_prctl, PR_SET_PTRACER, tracer_id_.load());
   if (!is_tracer_running()) return;
-  siginfo_t info{};
-  info.si_code = SI_QUEUE;
-  info.si_pid = thread_id;
-  if (call_kernel(SYS_rt_sigqueueinfo, tracer_id_.load(), kAttachSignal, &info) != 0) {
+  if (send_attach_signal(tracer_id_, thread_id) != 0) {
     violation_ = FixedMessage("cannot be traced: the limit of pending signals is reached");
     has_violation_ = true;
   }
@@ -310,6 +362,7 @@ void SubprocessTracer::serve_requests() {
     siginfo_t info{};
     if (call_kernel(SYS_rt_sigtimedwait, &signals, &info, nullptr, sizeof signals) ==
         kAttachSignal) {
+      if (info.si_pid == 0) return;
       record_inherited_files(info.si_pid);
       const long result = call_kernel(SYS_ptrace, PTRACE_SEIZE, info.si_pid, 0, kTraceOptions);
       const bool is_traced = call_kernel(SYS_ptrace, PTRACE_INTERRUPT, info.si_pid, 0, 0) == 0;
@@ -372,10 +425,15 @@ void SubprocessTracer::check_call(int thread_id) {
       static_cast<long>(registers.rdx), static_cast<long>(registers.r10),
       static_cast<long>(registers.r8),  static_cast<long>(registers.r9)};
   if (number == SYS_getppid && values[0] == kEndQuery) {
-    if (scope_ == TraceScope::command) send_changes_and_exit(thread_id, registers.rsi);
+    if (scope_ == TraceScope::command && registers.rsi != 0) {
+      send_changes(thread_id, registers.rsi);
+      if (registers.rdx == 0) call_kernel(SYS_exit, 0);
+    }
     call_kernel(SYS_ptrace, PTRACE_DETACH, thread_id, 0, 0);
     return;
   }
+  if (number == SYS_getppid && values[0] == kChangeQuery)
+    return record_finished_change(thread_id, registers.rsi);
   const PathClassifier* const classifier = classifier_;
   if (const int descriptor = find_written_descriptor(number, values);
       descriptor >= 0 && classifier != nullptr) {

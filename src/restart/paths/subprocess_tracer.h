@@ -34,9 +34,15 @@ class SubprocessTracer {
   void attach_calling_thread();
   // At the end of the setup. A traced process could have no checkpoint.
   void detach_calling_thread();
-  // Moves the changes that the tracer of the job's command has recorded, if there is one, to the
-  // empty get_traced_changes().
-  static void end_command_trace();
+  // These three are for an object that stands for the tracer of the job's command, which has
+  // `tracer_id`. The first copies its changes to the empty get_traced_changes(). The wrappers stay
+  // traced, because this process may be only a helper of theirs.
+  void leave_command_trace(int tracer_id);
+  // Follows attach_calling_thread(). The process has changed the absolute `path` meanwhile.
+  static void report_change(const char* path);
+  // Returns once no wrapper is traced.
+  void end_command_trace();
+  int get_process_id() const { return tracer_id_; }
   // In a new process, before its system calls. Returns once the tracer sees them, or has exited.
   void attach_calling_process();
   // Ends and reaps the tracer unless a subprocess still needs it, because the program would find it
