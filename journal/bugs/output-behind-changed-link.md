@@ -7,4 +7,4 @@ Finding: `output_behind_changed_link_is_unchecked`, by the tester of the operato
 - **Fix.** An open, a truncation, a rename and a link also list the file's own path, and a removal deletes both.
 - **Rejected.** Listing the source of a link, which may be another program's name.
 - **Cost.** With `--snapshot-directory`, one `readlink` for each open, and about four calls for each of the others.
-- **Test.** The finding.
+- **Tests.** The finding, and `link_source_makes_resume_unverified`, in which the rollback did not find such a file as the other name of a removed one.

@@ -30,6 +30,8 @@ enum class IntentKind : uint8_t {
   creation_result,
   // A call has removed the last name of the file with `identity`, which has no birth time. Any
   // program's next file may get that identity, so the earlier intents no longer prove anything.
+  // On NFS each removal has it, with the hash of the file's handle as `checksum`, and with
+  // `identity` only in the former case. The client keeps an open file under the name .nfsNUMBER.
   removal_result,
 };
 

@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "common/files.h"
+#include "common/nfs_handle.h"
 
 namespace tidemark {
 namespace {
@@ -138,6 +139,25 @@ fs::path PlannedTree::find_unexpected_file(
     }
   }
   return {};
+}
+
+void PlannedTree::remove_renamed_nfs_files(PlannedFile& directory,
+                                           const std::set<uint64_t>& handle_hashes,
+                                           std::vector<fs::path>& paths) {
+  if (handle_hashes.empty() || directory.present_path.empty() ||
+      std::exchange(directory.is_searched, true)) {
+    return;
+  }
+  revalidate_directory(directory.present_path);
+  for (const fs::directory_entry& entry : fs::directory_iterator(
+           directory.present_path, fs::directory_options::skip_permission_denied)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(".nfs")) continue;
+    const FileDescriptor file(::open(entry.path().c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (!handle_hashes.contains(compute_nfs_handle_hash(file.get(), ::syscall))) continue;
+    directory.entries[name] = nullptr;
+    paths.push_back(entry.path());
+  }
 }
 
 void PlannedTree::set_entry(const fs::path& path, PlannedFile* file) {

@@ -29,6 +29,8 @@ struct PlannedFile {
   RangeSet gaps;
   // A step of the plan changes it.
   bool is_changed = false;
+  // PlannedTree::remove_renamed_nfs_files() has listed it.
+  bool is_searched = false;
   // Of a directory. A null entry is known to be absent.
   std::map<std::string, PlannedFile*> entries;
   // Its known directories, each with its name there.
@@ -55,6 +57,11 @@ class PlannedTree {
   // `identity` and those of the files of which an earlier rollback has made it a copy.
   std::vector<InodeIdentity> list_originals(InodeIdentity identity) const;
 
+  // Removes the .nfsNUMBER names in `directory` whose handles have one of `handle_hashes`, and adds
+  // their present paths to `paths`. The client that has renamed them may have lost power.
+  static void remove_renamed_nfs_files(PlannedFile& directory,
+                                       const std::set<uint64_t>& handle_hashes,
+                                       std::vector<std::filesystem::path>& paths);
   PlannedFile& create_file(uint32_t type, InodeIdentity identity);
   // The directory of `path` exists. A null `file` removes the name. Throws if the directory is not
   // writable, and no step has changed it.

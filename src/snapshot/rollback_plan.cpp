@@ -224,9 +224,11 @@ bool RollbackPlanner::is_replaced_later(fs::path path) const {
 
 bool RollbackPlanner::check_directory(const UndoRecord& record) {
   const fs::path path = fs::path(record.path).parent_path();
-  const PlannedFile* const directory = tree_.find_directory(path);
+  PlannedFile* const directory = tree_.find_directory(path);
   if (directory != nullptr &&
       (!is_identity_stable(record) || directory->has_identity(record.parent))) {
+    PlannedTree::remove_renamed_nfs_files(*directory, evidence_.get_removed_handles(),
+                                          plan_.renamed_nfs_paths);
     return true;
   }
   if (is_replaced_later(path) && tree_.find_file(record.path) == nullptr) return false;

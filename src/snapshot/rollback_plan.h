@@ -33,6 +33,8 @@ struct RollbackStep {
 struct RollbackPlan {
   // In the order of their records, which is the reverse of their application.
   std::vector<RollbackStep> steps;
+  // The names that NFS has given to open files which the job has removed. They are removed first.
+  std::vector<std::filesystem::path> renamed_nfs_paths;
   // Why the files will differ from those of the barrier, or an empty string.
   std::string unverified_reason;
   // From UndoRecord::checksums. They outlast the records.

@@ -246,7 +246,8 @@ void WriteEvidence::load_intents(const std::filesystem::path& path, size_t write
       creations.extract(intent->checksum);
       add_change(creations_, *intent);
     } else if (intent->kind == IntentKind::removal_result) {
-      add_change(removals_, *intent);
+      if (intent->checksum != 0) removed_handles_.insert(intent->checksum);
+      if (intent->identity.inode != 0) add_change(removals_, *intent);
     } else if (intent->kind == IntentKind::cancellation) {
       cancelled_records_.insert(intent->record);
     } else if (intent->kind == IntentKind::failure) {

@@ -34,6 +34,8 @@ class WriteEvidence {
   bool has_changes(InodeIdentity identity, const std::filesystem::path& path) const;
   bool has_created_file(InodeIdentity identity, const std::filesystem::path& path) const;
   bool has_removed_file(InodeIdentity identity, const std::filesystem::path& path) const;
+  // The hashes of the handles of the files on NFS of which the job has removed a name.
+  const std::set<uint64_t>& get_removed_handles() const { return removed_handles_; }
   // Whether a call that has not returned may have created a file with the last name of `path`.
   bool has_unfinished_creation(std::string_view path) const;
   // Returns the bytes of the regular file at `path` that the job has written. Those are the last
@@ -55,6 +57,7 @@ class WriteEvidence {
   ChangeMap changes_;
   ChangeMap creations_;
   ChangeMap removals_;
+  std::set<uint64_t> removed_handles_;
   std::set<UndoRecordId> cancelled_records_;
   // The results of compute_creation_checksum().
   std::set<uint64_t> unfinished_creations_;

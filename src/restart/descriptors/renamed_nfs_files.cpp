@@ -1,12 +1,10 @@
 #include "restart/descriptors/renamed_nfs_files.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/statfs.h>
 
-#include <array>
 #include <vector>
 
+#include "common/nfs_handle.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/long_paths.h"
 #include "restart/log/log_state.h"
@@ -54,16 +52,8 @@ bool is_open(const RenamedFile& file) {
 }  // namespace
 
 uint64_t hash_nfs_handle(int descriptor) {
-  struct statfs file_system {};
-  call_kernel(SYS_fstatfs, descriptor, &file_system);
-  if (file_system.f_type != NFS_SUPER_MAGIC) return 0;
-  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> buffer{};
-  auto* const handle = reinterpret_cast<file_handle*>(buffer.data());
-  handle->handle_bytes = MAX_HANDLE_SZ;
-  int mount_id = 0;
-  if (call_kernel(SYS_name_to_handle_at, descriptor, "", handle, &mount_id, AT_EMPTY_PATH) != 0)
-    return 0;
-  return std::hash<std::string_view>()({buffer.data(), buffer.size()}) | 1;
+  return compute_nfs_handle_hash(descriptor,
+                                 [](auto... arguments) { return call_kernel(arguments...); });
 }
 
 void adopt_renamed_nfs_file(const FileLocation& location, uint64_t handle_hash) {

@@ -9,6 +9,7 @@
 
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/renamed_nfs_files.h"
 #include "restart/descriptors/written_paths.h"
 #include "restart/files/kept_directories.h"
 #include "restart/files/output_locks.h"
@@ -186,10 +187,13 @@ void UndoRecorder::finish_creation(const Call& call, long result) {
 void UndoRecorder::prepare_removal_result(const std::string& path) {
   const struct statx status = read_status(path, AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC);
   const InodeIdentity identity = get_inode_identity(status);
-  if (identity.birth_time_ns == 0 && !is_exempt_path(path) &&
-      (S_ISDIR(status.stx_mode) || (S_ISREG(status.stx_mode) && status.stx_nlink == 1))) {
-    removal_result_ = {.kind = IntentKind::removal_result, .identity = identity, .path = path};
-  }
+  const bool is_reusable =
+      identity.birth_time_ns == 0 &&
+      (S_ISDIR(status.stx_mode) || (S_ISREG(status.stx_mode) && status.stx_nlink == 1));
+  const uint64_t handle_hash = hash_nfs_handle(Handle(path, O_PATH | O_NOFOLLOW).get());
+  if ((!is_reusable && handle_hash == 0) || is_exempt_path(path)) return;
+  removal_result_ = {.kind = IntentKind::removal_result, .checksum = handle_hash, .path = path};
+  if (is_reusable) removal_result_->identity = identity;
 }
 
 void UndoRecorder::cancel_records() {
