@@ -76,6 +76,12 @@ bool has_only_lost_differences(const ByteVector& present, const ByteVector& expe
 
 }  // namespace
 
+void create_parent_directories(const std::string& path) {
+  // The modes of the earlier host's directories are unknown.
+  for (size_t size = path.find('/', 1); size != std::string::npos; size = path.find('/', size + 1))
+    call_kernel(SYS_mkdir, path.substr(0, size).c_str(), S_IRWXU);
+}
+
 bool is_readable(int descriptor) {
   const long flags = call_kernel(SYS_fcntl, descriptor, F_GETFL);
   return (flags & O_ACCMODE) != O_WRONLY && (flags & (O_DIRECT | O_PATH)) == 0;

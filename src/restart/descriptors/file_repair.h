@@ -7,9 +7,13 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 namespace tidemark {
+
+// Creates the absent directories above the absolute `path`, with the mode 0700.
+void create_parent_directories(const std::string& path);
 
 // Whether pread() accepts the descriptor, with any buffer.
 bool is_readable(int descriptor);

@@ -15,6 +15,7 @@
 #include "restart/descriptors/interface.h"
 #include "restart/descriptors/predecessors.h"
 #include "restart/descriptors/recreated_files.h"
+#include "restart/descriptors/redirected_streams.h"
 #include "restart/descriptors/renamed_nfs_files.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/descriptors/wrapper_descriptors.h"
@@ -63,23 +64,6 @@ bool is_same_description(const SavedDescriptor& first, const SavedDescriptor& se
   const bool is_same = call_kernel(SYS_fcntl, second.descriptor, F_GETFL) != second.flags;
   call_kernel(SYS_fcntl, first.descriptor, F_SETFL, first.flags);
   return is_same;
-}
-
-// Returns another process of this host that has the file open, if it or this process can write to
-// the file. Otherwise returns 0.
-int find_sharing_process(int descriptor, bool is_written) {
-  int sharing_process_id = 0;
-  // stat() of an unrelated file could wait for a failed server.
-  for_each_open_link(get_descriptor_path(descriptor).get_text(),
-                     [&](int process_id, const FixedMessage& link) {
-                       struct stat status {};
-                       if ((is_written || is_writable_link(link)) &&
-                           call_kernel(SYS_stat, link.get_text(), &status) == 0 &&
-                           get_identity(status) == read_identity(descriptor)) {
-                         sharing_process_id = process_id;
-                       }
-                     });
-  return sharing_process_id;
 }
 
 // `reader` is a descriptor of the same file. Returns why that fails.
@@ -152,8 +136,10 @@ void restore_contents(const SavedDescriptor& saved) {
   if (saved.is_unlinked) {
     recreate_unlinked_file(saved.location, O_RDWR, saved.descriptor);
   } else {
-    adopt_rebuilt_file(saved.location, call_kernel(SYS_open, path.c_str(), saved.flags),
-                       saved.descriptor);
+    adopt_rebuilt_file(saved.location, open_stream_file(saved), saved.descriptor);
+    // Later checkpoints save the contents of a new file too.
+    const FileIdentity earlier_identity = inherited_identities[saved.descriptor];
+    std::ranges::replace(inherited_identities, earlier_identity, read_identity(saved.descriptor));
   }
   const iovec segment{const_cast<std::byte*>(saved.contents->data()), saved.contents->size()};
   check_opened(path, write_segments(saved.descriptor, {&segment, 1}, segment.iov_len, 0));
@@ -173,6 +159,21 @@ void open_placeholder(int descriptor, int flags) {
 }
 
 }  // namespace
+
+int find_sharing_process(int descriptor, bool is_written) {
+  int sharing_process_id = 0;
+  // stat() of an unrelated file could wait for a failed server.
+  for_each_open_link(get_descriptor_path(descriptor).get_text(),
+                     [&](int process_id, const FixedMessage& link) {
+                       struct stat status {};
+                       if ((is_written || is_writable_link(link)) &&
+                           call_kernel(SYS_stat, link.get_text(), &status) == 0 &&
+                           get_identity(status) == read_identity(descriptor)) {
+                         sharing_process_id = process_id;
+                       }
+                     });
+  return sharing_process_id;
+}
 
 bool is_inherited(int descriptor) {
   return inherited_identities[descriptor] == read_identity(descriptor);
@@ -310,6 +311,7 @@ void OpenDescriptors::restore_state(ReplayMode mode) {
 
 void OpenDescriptors::check_files() const {
   for (const SavedDescriptor& saved : *descriptors_) {
+    if (saved.contents && !saved.is_unlinked) check_stream_file(saved);
     if (saved.stream >= 0 || saved.is_unlinked || saved.contents || saved.is_unused ||
         is_scratch_path(saved.location.path) ||
         (is_restored_path(saved.location.path) && !is_on_other_host(saved.location))) {

@@ -46,6 +46,9 @@ std::vector<SavedDescriptor> describe_descriptors(const std::vector<int>& descri
 // possible. If `may_be_shared`, it looks for other processes that have the file open.
 std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*>& descriptors,
                                               bool may_be_shared);
+// Returns another process of this host that has the file open, if it or this process can write to
+// the file. Otherwise returns 0.
+int find_sharing_process(int descriptor, bool is_written);
 // Requires the descriptors that `saved` refers to. For `is_needed`, see reopen_file().
 void restore_descriptor(const SavedDescriptor& saved, bool is_needed);
 

@@ -74,9 +74,7 @@ void OutputCopy::read_file(const std::string& path) {
 }
 
 bool OutputCopy::create_file(const std::string& path) const {
-  // The modes of the earlier host's directories are unknown.
-  for (size_t size = path.find('/', 1); size != std::string::npos; size = path.find('/', size + 1))
-    call_kernel(SYS_mkdir, path.substr(0, size).c_str(), S_IRWXU);
+  create_parent_directories(path);
   const iovec segment{const_cast<std::byte*>(bytes_.data()), bytes_.size()};
   const auto descriptor = static_cast<int>(
       call_kernel(SYS_open, path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions_));
