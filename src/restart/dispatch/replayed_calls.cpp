@@ -153,6 +153,7 @@ void repeat_effect(const Call& call, const CallRecord& record) {
     fail_replay(FixedMessage("the open file {} is on a local file system of the failed host",
                              get_descriptor_path(descriptor).get_text()));
   }
+  if (record.get_scratch_effect() == ScratchEffect::removal) copy_renamed_scratch_file(call);
   if (record.get_scratch_effect() != ScratchEffect::none) {
     check_repetition(call, repeat_scratch_effect(call, record.get_scratch_effect()));
   }

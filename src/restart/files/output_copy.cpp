@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <array>
 #include <cstring>
 
 #include "restart/descriptors/file_location.h"
@@ -70,6 +71,7 @@ void OutputCopy::read_file(const std::string& path) {
     return invalidate_contents();
   }
   identity_ = get_identity(status);
+  modification_time_ = status.st_mtim;
   if (change_time_ns + kTimestampPeriodNs < read_time_ns) change_time_ns_ = change_time_ns;
 }
 
@@ -84,8 +86,10 @@ bool OutputCopy::create_file(const std::string& path) const {
     return S_ISREG(file.get_status().st_mode) && file.get_status().st_size == get_size() &&
            read_bytes(file.get_descriptor(), 0, bytes_.size(), bytes) == 0 && bytes == bytes_;
   }
+  const std::array times{timespec{.tv_nsec = UTIME_OMIT}, modification_time_};
   const bool is_written = write_segments(descriptor, {&segment, 1}, bytes_.size(), 0) == 0 &&
                           call_kernel(SYS_fchmod, descriptor, permissions_) == 0 &&
+                          call_kernel(SYS_utimensat, descriptor, 0, times.data(), 0) == 0 &&
                           call_kernel(SYS_fsync, descriptor) == 0;
   call_kernel(SYS_close, descriptor);
   if (!is_written) call_kernel(SYS_unlink, path.c_str());
@@ -98,6 +102,7 @@ void OutputCopy::reset_contents(mode_t permissions) {
   total_size += kEntrySize;
   is_valid_ = true;
   set_permissions(permissions);
+  modification_time_.tv_nsec = UTIME_NOW;
 }
 
 void OutputCopy::resize_contents(int64_t size) {
@@ -105,6 +110,7 @@ void OutputCopy::resize_contents(int64_t size) {
   if (size - get_size() > kMaxTotalSize - total_size) return invalidate_contents();
   total_size += size - get_size();
   bytes_.resize(size);
+  modification_time_.tv_nsec = UTIME_NOW;
 }
 
 void OutputCopy::write_contents(std::span<const iovec> segments, size_t size, int64_t offset) {
@@ -116,6 +122,10 @@ void OutputCopy::write_contents(std::span<const iovec> segments, size_t size, in
     std::memcpy(&bytes_[offset], data, part_size);
     offset += static_cast<int64_t>(part_size);
   });
+}
+
+void OutputCopy::set_modification_time(timespec time) {
+  if (time.tv_nsec != UTIME_OMIT) modification_time_ = time;
 }
 
 void OutputCopy::invalidate_contents() {

@@ -42,12 +42,16 @@ class OutputCopy {
   void resize_contents(int64_t size);
   void write_contents(std::span<const iovec> segments, size_t size, int64_t offset);
   void set_permissions(mode_t permissions) { permissions_ = permissions & ALLPERMS; }
+  // `time` is like an element of the argument of utimensat().
+  void set_modification_time(timespec time);
   void invalidate_contents();
 
  private:
   bool is_valid_ = false;
   std::vector<std::byte> bytes_;
   mode_t permissions_ = 0;
+  // After a replayed write, the file gets the time of its creation from this copy.
+  timespec modification_time_{.tv_nsec = UTIME_NOW};
   FileIdentity identity_;
   // It is 0 if a later change could leave the file's change time as it was.
   int64_t change_time_ns_ = 0;

@@ -212,15 +212,6 @@ void log_file_status(InputFile& file) {
   file.is_status_required = false;
 }
 
-bool may_be_mapped(std::string_view path) {
-  // The kernel escapes a line feed.
-  bool is_mapped = path.find('\n') != std::string_view::npos;
-  for_each_line("/proc/self/maps", [&](std::string_view line) {
-    is_mapped |= line.find(path) != std::string_view::npos;
-  });
-  return is_mapped;
-}
-
 // Precedes a change of `file`. Returns whether a replay can serve its mappings from a logged copy,
 // which would not show that change.
 bool log_changed_contents(const InputFile& file) {
@@ -323,6 +314,15 @@ uint64_t find_changed_inode(const Call& output) {
     call_kernel(SYS_newfstatat, output.get_directory(), output.get_path(), &status, 0);
   }
   return S_ISREG(status.st_mode) ? status.st_ino : 0;
+}
+
+bool may_be_mapped(std::string_view path) {
+  // The kernel escapes a line feed.
+  bool is_mapped = path.find('\n') != std::string_view::npos;
+  for_each_line("/proc/self/maps", [&](std::string_view line) {
+    is_mapped |= line.find(path) != std::string_view::npos;
+  });
+  return is_mapped;
 }
 
 FileStatus read_file_status(const char* path) {

@@ -33,6 +33,8 @@ struct RemovedInput {
 
 // The inode of the regular file that `output` writes, resizes or renames. Otherwise zero.
 uint64_t find_changed_inode(const Call& output);
+// Whether this process may have a mapping of the file at the absolute `path`.
+bool may_be_mapped(std::string_view path);
 FileStatus read_file_status(const char* path);
 // Whether every later change of the file will change `status`.
 bool has_old_timestamp(const FileStatus& status);
