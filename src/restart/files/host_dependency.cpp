@@ -109,7 +109,8 @@ bool track_change(int directory, const char* path, PathAccess access, bool follo
 // The files that the setup has opened for writing. No trap sees its writes.
 class SetupFiles {
  public:
-  void add_file(int directory, const char* path) {
+  // A file that the call has created or truncated is an output even if it stays empty.
+  void add_file(int directory, const char* path, bool is_new) {
     PathWalk walk(get_real_thread_id(), directory, path, /*follows_link=*/true);
     while (const PathEntry* const entry = walk.find_next_entry()) {
       if (!entry->is_target || !is_host_local_entry(*entry)) continue;
@@ -121,7 +122,8 @@ class SetupFiles {
         return;
       }
       if (statuses_ == nullptr) statuses_ = new std::map<std::string, struct stat>;
-      statuses_->emplace(entry->path, entry->status);
+      struct stat& status = statuses_->emplace(entry->path, entry->status).first->second;
+      if (is_new) status = {};
     }
   }
 
@@ -165,7 +167,7 @@ void track_setup_path(int directory, const char* path, SetupPathUse use) {
   if (use != SetupPathUse::new_directory) add_used_path(directory, path, FileUse::output);
   if (use == SetupPathUse::file || use == SetupPathUse::new_file) {
     track_change(directory, path, PathAccess::update, /*follows_link=*/true, OutputChange::none);
-    return setup_files.add_file(directory, path);
+    return setup_files.add_file(directory, path, use == SetupPathUse::new_file);
   }
   track_change(
       directory, path,

@@ -139,6 +139,13 @@ void add_unknown_outputs(std::string_view reason, bool is_on_earlier_host) {
   if (is_on_earlier_host) are_unknown_outputs_on_earlier_host = is_check_due = true;
 }
 
+bool has_local_output(std::string_view path) {
+  bool is_found = false;
+  access_local_outputs(
+      [&](const LocalOutputs& outputs) { is_found = outputs.contains(std::string(path)); });
+  return is_found;
+}
+
 void remove_local_outputs(std::string_view path) {
   access_local_outputs([&](LocalOutputs& outputs) {
     const std::string key(path);

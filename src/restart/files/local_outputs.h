@@ -37,6 +37,7 @@ void set_output_table(PathUseTable* table);
 void add_local_output(std::string_view path, LocalOutput output);
 // A subprocess may have written any file. `reason` follows "its subprocess".
 void add_unknown_outputs(std::string_view reason, bool is_on_earlier_host);
+bool has_local_output(std::string_view path);
 // Also removes the outputs below `path`.
 void remove_local_outputs(std::string_view path);
 // Returns false, and does nothing, unless `source` is an output with a copy.

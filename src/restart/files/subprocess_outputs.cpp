@@ -45,14 +45,19 @@ std::shared_ptr<OutputCopy> create_copy(const OutputChanges::Change& change) {
 
 OutputChanges collect_subprocess_outputs() {
   OutputChanges result;
+  const auto add_change = [&](const PathEntry& entry, PathAccess) {
+    const mode_t mode = entry.status.st_mode;
+    const bool exists = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
+    if (exists && is_standard_stream(entry.status)) return;
+    result.changes.push_back(
+        {std::string(entry.path), exists, is_host_local_file_system(read_file_system_type(entry))});
+  };
+  // A new mode makes no file an output, but a copy must have it.
+  const auto add_mode_change = [&](const PathEntry& entry, PathAccess access) {
+    if (has_local_output(entry.path)) add_change(entry, access);
+  };
   const bool is_complete =
-      get_traced_changes().take_changes(has_child_process, [&](const PathEntry& entry, PathAccess) {
-        const mode_t mode = entry.status.st_mode;
-        const bool exists = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
-        if (exists && is_standard_stream(entry.status)) return;
-        result.changes.push_back({std::string(entry.path), exists,
-                                  is_host_local_file_system(read_file_system_type(entry))});
-      });
+      get_traced_changes().take_changes(has_child_process, add_change, add_mode_change);
   if (!is_complete) result.gap_reason = "changes too many paths";
   if (const auto violation = get_subprocess_tracer().find_violation())
     result.gap_reason = violation->get_text();

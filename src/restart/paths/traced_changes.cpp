@@ -20,6 +20,7 @@ struct FileVersion {
 // The path follows it, with a final NUL.
 struct EntryHeader {
   FileVersion version;
+  mode_t mode = 0;
   PathAccess access = PathAccess::change;
 };
 
@@ -39,7 +40,7 @@ void TracedChanges::add_entry(const PathEntry& entry, PathAccess access) {
   }
   while (is_locked_.exchange(true)) call_kernel(SYS_sched_yield);
   if (is_empty()) recent_hashes_ = {};
-  const EntryHeader header{get_file_version(entry.status), access};
+  const EntryHeader header{get_file_version(entry.status), entry.status.st_mode, access};
   // A file that is created and then removed must have the entry of its removal too.
   const size_t hash = std::hash<std::string_view>()(entry.path) + header.version.inode +
                       static_cast<size_t>(access);
@@ -57,7 +58,7 @@ void TracedChanges::add_entry(const PathEntry& entry, PathAccess access) {
   is_locked_ = false;
 }
 
-bool TracedChanges::visit_changes(const Visitor& visit) const {
+bool TracedChanges::visit_changes(const Visitor& visit, const Visitor& visit_mode) const {
   for (size_t offset = 0, size = storage_.size; offset < size;) {
     EntryHeader header;
     std::memcpy(&header, &storage_.entries[offset], sizeof header);
@@ -68,17 +69,21 @@ bool TracedChanges::visit_changes(const Visitor& visit) const {
     // Programs create their lock files with O_RDWR or O_RDONLY, and leave them empty.
     const bool is_lock_file = header.access == PathAccess::update && header.version.size == 0 &&
                               S_ISREG(entry.status.st_mode) && entry.status.st_size == 0;
-    if (get_file_version(entry.status) != header.version && !is_lock_file)
+    if (get_file_version(entry.status) != header.version && !is_lock_file) {
       visit(entry, header.access);
+    } else if (visit_mode && S_ISREG(entry.status.st_mode) && entry.status.st_mode != header.mode) {
+      visit_mode(entry, header.access);
+    }
   }
   return storage_.has_overflowed == 0;
 }
 
-bool TracedChanges::take_changes(bool (*may_be_writing)(), const Visitor& visit) {
+bool TracedChanges::take_changes(bool (*may_be_writing)(), const Visitor& visit,
+                                 const Visitor& visit_mode) {
   if (is_empty() || is_locked_.exchange(true)) return true;
   bool is_complete = true;
   if (!may_be_writing()) {
-    is_complete = visit_changes(visit);
+    is_complete = visit_changes(visit, visit_mode);
     clear_entries();
   }
   is_locked_ = false;

@@ -22,11 +22,13 @@ class TracedChanges {
 
   using Visitor = std::function<void(const PathEntry& entry, PathAccess access)>;
   // Calls `visit` with the present entry of each changed path, while the tracer may add more.
-  // Returns false if some paths have had no room.
-  [[nodiscard]] bool visit_changes(const Visitor& visit) const;
+  // `visit_mode` gets the regular files of which only the mode has changed. Returns false if some
+  // paths have had no room.
+  [[nodiscard]] bool visit_changes(const Visitor& visit, const Visitor& visit_mode = {}) const;
   // Calls visit_changes(), and forgets all paths. It does nothing if `may_be_writing` says that a
   // traced process may still be inside a call.
-  [[nodiscard]] bool take_changes(bool (*may_be_writing)(), const Visitor& visit);
+  [[nodiscard]] bool take_changes(bool (*may_be_writing)(), const Visitor& visit,
+                                  const Visitor& visit_mode = {});
   // For a process that cannot compare the paths, because they are on another host.
   void clear_entries() { storage_.size = storage_.has_overflowed = 0; }
 
