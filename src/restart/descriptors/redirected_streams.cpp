@@ -4,6 +4,7 @@
 
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/scratch_root.h"
+#include "restart/log/call.h"
 
 namespace tidemark {
 namespace {
