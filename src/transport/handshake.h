@@ -18,7 +18,7 @@
 namespace tidemark::transport {
 
 // Changes with the format of the handshake, of frames or of any service's messages.
-inline constexpr uint32_t kProtocolVersion = 14;
+inline constexpr uint32_t kProtocolVersion = 15;
 inline constexpr const char* kVersionMismatchAdvice =
     "install the same Tidemark version on all hosts";
 // See TlsContext.

@@ -32,6 +32,7 @@ void record_displaced_gap() {}
 void set_path_use_table(PathUseTable*, Rank) {}
 std::optional<std::string> find_directory_warning() { return std::nullopt; }
 bool is_log_stopped_for_subprocess() { return false; }
+bool take_new_digests() { return false; }
 std::optional<std::string> find_host_dependency() { return std::nullopt; }
 void check_local_outputs(bool) {}
 std::optional<LocalOutputReport> take_local_output_report() { return std::nullopt; }
