@@ -99,18 +99,21 @@ long read_bytes(int descriptor, int64_t offset, size_t max_size, ByteVector& byt
     }
     return std::min(result, 0L);
   };
+  struct statfs file_system {};
+  call_kernel(SYS_fstatfs, descriptor, &file_system);
+  const int bypass_flag = get_cache_bypass_flag(file_system.f_type);
+  const bool can_read = is_readable(descriptor);
   const auto reopen_and_read = [&] {
-    struct statfs file_system {};
-    call_kernel(SYS_fstatfs, descriptor, &file_system);
-    const long reader = open_new_description(
-        descriptor, O_RDONLY | O_CLOEXEC | get_cache_bypass_flag(file_system.f_type));
-    const long result = reader < 0 ? reader : read_from(reader);
+    const long reader = open_new_description(descriptor, O_RDONLY | O_CLOEXEC | bypass_flag);
+    // The file may have lost its read permission since the program opened it.
+    if (reader < 0) return can_read ? read_from(descriptor) : reader;
+    const long result = read_from(reader);
     call_kernel(SYS_close, reader);
     return result;
   };
-  const long result = is_readable(descriptor) ? read_from(descriptor)
-                      : has_taken_record_lock ? run_with_copied_descriptors(reopen_and_read)
-                                              : reopen_and_read();
+  const long result = can_read && bypass_flag == 0 ? read_from(descriptor)
+                      : has_taken_record_lock      ? run_with_copied_descriptors(reopen_and_read)
+                                                   : reopen_and_read();
   bytes.resize(size);
   return result;
 }
