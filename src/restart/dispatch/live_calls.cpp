@@ -17,6 +17,7 @@
 #include "restart/descriptors/wrapper_descriptors.h"
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/hashed_reads.h"
+#include "restart/files/directory_removal.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/kept_directories.h"
 #include "restart/files/library_identities.h"

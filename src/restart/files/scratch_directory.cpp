@@ -84,7 +84,8 @@ std::optional<std::string> ScratchDirectory::save_state() {
 void ScratchDirectory::restore_state(ReplayMode mode) {
   if (mode != ReplayMode::attached || scratch_root == nullptr) return;
   const std::string root = create_root();
-  if (root.empty() && !saved_tree_->is_empty())
+  // Below a link, the program's TMPDIR is a directory in the root.
+  if (root.empty() && saved_tree_->get_entry_count() > (scratch_link != nullptr ? 2 : 1))
     fail_replay(FixedMessage("its TMPDIR {} cannot be created on this host", *scratch_root));
   if (root != *scratch_root) {
     former_root = std::exchange(scratch_root, root.empty() ? nullptr : new std::string(root));

@@ -49,7 +49,8 @@ class ScratchTree {
   // Follows a move of the root; see relocate_scratch_path().
   void relocate_entries();
 
-  bool is_empty() const { return entries_.size() <= 1; }
+  // It counts the root.
+  size_t get_entry_count() const { return entries_.size(); }
   // Returns nothing if the changes involve a hard link, more than `max_size_bytes`, or an entry for
   // whose earlier status `is_in_use` returns true.
   std::optional<TreeChanges> compute_changes(const ScratchTree& earlier_tree, size_t max_size_bytes,

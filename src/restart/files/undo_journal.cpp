@@ -1,7 +1,6 @@
 #include "restart/files/undo_journal.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 
 #include <cstring>
 #include <mutex>
@@ -278,17 +277,8 @@ void finish_undoable_call(uint64_t number, const Call& call, long result, bool i
   undo_journal->finish_call(number, call, result, is_synced);
 }
 
-long execute_despite_file_readers(const Call& call) {
-  const long result = call.execute_call();
-  if (result != -ENOTEMPTY || undo_journal == nullptr) return result;
-  const long directory =
-      call_kernel(SYS_open, undo_journal->get_directory().c_str(), O_DIRECTORY | O_CLOEXEC);
-  if (directory < 0) return result;
-  while (call_kernel(SYS_flock, directory, LOCK_EX) == -EINTR) continue;
-  // Another thread may have forked with a copy of the descriptor.
-  call_kernel(SYS_flock, directory, LOCK_UN);
-  call_kernel(SYS_close, directory);
-  return call.execute_call();
+const char* get_undo_directory() {
+  return undo_journal != nullptr ? undo_journal->get_directory().c_str() : nullptr;
 }
 
 void track_snapshot_paths(const Call& call, long result) {

@@ -16,10 +16,8 @@ void finish_undoable_call(uint64_t number, const Call& call, long result, bool i
 // Precedes each logged call of the initial thread. In a stop, the other ranks stay at their cuts,
 // so this one must not wait for their files or file locks before its own.
 void cut_snapshot_before_call(const Call& call);
-// NFS keeps a removed file in its directory, under another name, while a process of this host has
-// it open. A node that opens the job's files for a snapshot holds a shared flock() on the journal's
-// directory, so a call that fails with ENOTEMPTY waits for that and is repeated. Async-signal-safe.
-long execute_despite_file_readers(const Call& call);
+// Returns null if the rank has no journal. Async-signal-safe.
+const char* get_undo_directory();
 // Follows a successful call, live or replayed, on any thread.
 void track_snapshot_paths(const Call& call, long result);
 

@@ -60,7 +60,9 @@ bool insert_path(UsedPaths& paths, const std::string& path, FileUse use) {
 template <class Resolver>
 void add_both_names(int directory, const char* path, FileUse use, Resolver resolve_name) {
   access_used_paths([&](UsedPaths& paths) {
-    if (!insert_path(paths, to_absolute_path(directory, path), use)) return;
+    const std::string absolute_path = to_absolute_path(directory, path);
+    // A symbolic link in the scratch directory may lead out of it.
+    if (!insert_path(paths, absolute_path, use) && !is_scratch_path(absolute_path)) return;
     // A pipe or an unlinked file has no name to compare.
     const std::string name = resolve_name();
     if (name.starts_with('/') && !name.ends_with(" (deleted)") && !is_unlinked_nfs_path(name))

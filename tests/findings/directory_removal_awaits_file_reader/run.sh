@@ -13,7 +13,7 @@ flock --shared "$journal_path" sh -c 'touch locked; until test -e unlock; do sle
 wait_until 30 test -e locked || finish_test 2 "NOT REACHED: no journal"
 [[ $mode == control ]] || touch restart/.nfs0001
 touch continue
-has_rank_tried() { grep -q RESULT job.log || grep -q -- "-> FLOCK.*:$(stat -c %i "$journal_path") " /proc/locks; }
+has_rank_tried() { grep -q RESULT job.log || find $(pgrep -x program | sed 's|.*|/proc/&/fd|') -lname "*/$journal_path" | grep -q .; }
 wait_until 30 has_rank_tried || finish_test 2 "NOT REACHED: the rank has not called rmdir"
 rm -f restart/.nfs0001
 touch unlock
