@@ -209,7 +209,9 @@ OUTPUT_ROWS = [
                      command=TEE, features=use_streams(), faults=BOTH_FAULTS),
     create_exact_row("tee_with_silent_command", "The rank fails there after a silent command of "
                      "`system`", command=TEE, features=["paths/commands.c"], is_combinable=False,
-                     faults=[Fault(point="step2"), Fault(point="step5")]),
+                     # At `step5`, the host's other rank could be inside its own command.
+                     faults=[Fault(point="step2"), Fault(WORKER_KILL, "step4"),
+                             Fault(point="output5")]),
     create_exact_row("tee_with_printing_command",
                      "That command prints, and `tee` has no standard output",
                      command=f"{TEE} >/dev/null", features=["paths/commands.c printing"],
