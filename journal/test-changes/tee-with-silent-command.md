@@ -7,3 +7,7 @@ A rank that fails inside a command is unverified, as the row `running_command` r
 
 **The replacement** has three faults instead of two. The first is unchanged. At `step4`, between its command and its commit, only the restored process of rank 1 is killed. At `output5`, between two barriers, its host is.
 The outcome and the comparison are unchanged.
+
+## Reviewed by a model that did not write the change
+
+The tester of the compilers found the reason sound and the comparison unchanged. It noted that the restored rank now fails after its command only by the loss of its process, and no longer by that of its host.
