@@ -31,6 +31,11 @@ PathKey compute_path_key(std::string_view path, PathAspect aspect) {
   return PathKey{kFirstHashedKey + hash + to_index(aspect)};
 }
 
+PathKey compute_initial_state_key(std::string_view path) {
+  const uint64_t hash = ~std::hash<std::string_view>()(path) >> (kKeyShift + 1);
+  return PathKey{kFirstHashedKey + hash};
+}
+
 PathKey compute_output_key(uint64_t host_hash, std::string_view path) {
   const uint64_t hash = std::hash<std::string_view>()(path) ^ host_hash;
   return PathKey{kFirstOutputKey + hash % (kFirstLockKey - kFirstOutputKey)};

@@ -33,6 +33,8 @@ inline constexpr PathKey kLinkedFileKey{2};
 inline constexpr PathKey kSubprocessLockKey{3};
 // `path` is absolute, and has no symbolic links.
 PathKey compute_path_key(std::string_view path, PathAspect aspect);
+// The key of the whole common directory `path` at a node's start.
+PathKey compute_initial_state_key(std::string_view path);
 // The key of an output on the own disk of the host with `host_hash`; see OutputUse.
 PathKey compute_output_key(uint64_t host_hash, std::string_view path);
 bool is_output_key(PathKey key);
@@ -52,6 +54,8 @@ enum class PathUseKind : uint8_t {
   dependency,  // A displaced rank expects it to be equal on all hosts.
   access,      // A rank has used it in any way.
   write,       // A displaced rank has changed it.
+  // A node with a rank's first start has found this state of a common directory. No table has it.
+  initial_state,
 };
 
 class PathUseTable {

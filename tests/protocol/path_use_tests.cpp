@@ -40,6 +40,16 @@ TEST(PathConflicts, DependencyConflictsWithAChangeOnAnotherNode) {
             Rank{5});
 }
 
+TEST(PathConflicts, DependencyConflictsWithAnotherInitialState) {
+  const PathUse dependency = create_use(PathUseKind::dependency, 5, 1);
+  const PathUse equal_state = create_use(PathUseKind::initial_state, 0, 1);
+  const PathUse other_state = create_use(PathUseKind::initial_state, 0, 2);
+  EXPECT_EQ(find_marked_rank({dependency, equal_state}), std::nullopt);
+  EXPECT_EQ(find_marked_rank({equal_state, other_state}), std::nullopt);
+  EXPECT_EQ(find_marked_rank({dependency, equal_state, other_state}), Rank{5});
+  EXPECT_THAT(summarize_path_uses({equal_state}, 0), testing::IsEmpty());
+}
+
 TEST(PathConflicts, WriteConflictsWithAnAccessOfAnotherRank) {
   EXPECT_EQ(find_marked_rank(
                 {create_use(PathUseKind::write, 5, 1), create_use(PathUseKind::access, 5, 2)}),

@@ -158,6 +158,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
     file_hasher_.emplace(
         options.restart.common_directories, store_.map_path_use_table(),
         eviction_count == 0 ? options.start_timeout / 4 : std::chrono::milliseconds{});
+    directory_watcher_->set_directory_hashes(file_hasher_->get_directory_hashes());
   }
   transport_.disable_automatic_flushes();
   connect_service<Envelope>(Service::protocol,
@@ -598,6 +599,8 @@ void NodeRuntime::start_command(Rank rank, bool is_restart, WorkerStart start) {
     return workers_.start_worker(rank, is_restart, start);
   if (is_restart) spdlog::warn("rank {} starts again without a checkpoint", to_index(rank));
   if (!is_restart) first_ranks_.insert(rank);
+  if (!is_restart && has_other_hosts(options_) && directory_watcher_)
+    directory_watcher_->record_initial_states();
   if (can_announce_setup_effects(options_.command.front())) {
     const bool is_displaced = has_other_hosts(options_) && !first_ranks_.contains(rank);
     start.setup_trap = is_displaced ? SetupTrapMode::displaced : SetupTrapMode::effects;

@@ -79,13 +79,26 @@ std::vector<PathUse> CommonDirectoryWatcher::take_new_uses() {
     table_.for_each_entry([&](size_t index, PathUseTable::Entry entry) {
       if (entry.kind == PathUseKind::change || is_slot_taken_[index]) return;
       is_slot_taken_[index] = true;
-      new_uses_.push_back({entry.key, entry.kind, entry.rank, observer_});
+      const auto state = initial_states_.find(entry.key);
+      new_uses_.push_back({entry.key, entry.kind, entry.rank,
+                           state != initial_states_.end() ? state->second.observer : observer_});
     });
   }
   table_.take_queued_entries([&](PathUseTable::Entry entry) {
     new_uses_.push_back({entry.key, entry.kind, entry.rank, observer_});
   });
   return std::exchange(new_uses_, {});
+}
+
+void CommonDirectoryWatcher::set_directory_hashes(const std::map<std::string, uint64_t>& hashes) {
+  for (const auto& [path, hash] : hashes) {
+    const PathKey key = compute_initial_state_key(path);
+    initial_states_[key] = {key, PathUseKind::initial_state, Rank{}, hash, path};
+  }
+}
+
+void CommonDirectoryWatcher::record_initial_states() {
+  for (const auto& [key, state] : initial_states_) new_uses_.push_back(state);
 }
 
 void CommonDirectoryWatcher::read_events() {

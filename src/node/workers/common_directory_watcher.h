@@ -25,6 +25,11 @@ class CommonDirectoryWatcher {
   // They are in the table too.
   std::vector<PathUse> take_new_uses();
 
+  // See CommonFileHasher::get_directory_hashes(). It precedes the start of any worker.
+  void set_directory_hashes(const std::map<std::string, uint64_t>& hashes);
+  // A rank has its first start on this node, so second starts elsewhere need the same directories.
+  void record_initial_states();
+
  private:
   // With `is_new`, the entries that exist already count as created.
   void watch_tree(const std::filesystem::path& directory, bool is_new);
@@ -43,6 +48,7 @@ class CommonDirectoryWatcher {
   FileDescriptor inotify_;
   // A directory has several paths after a rename, or through bind mounts.
   std::map<int, std::set<std::filesystem::path>> directories_;
+  std::map<PathKey, PathUse> initial_states_;
   std::vector<PathUse> new_uses_;
   uint64_t table_version_ = 0;
   std::vector<bool> is_slot_taken_;

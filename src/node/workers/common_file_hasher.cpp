@@ -83,6 +83,22 @@ void list_path(const fs::path& path, Listing& listing) {
   add_key(PathAspect::entries, {names_hash});
 }
 
+// A file that has not been read equals only itself, and a full table only one on the same host.
+uint64_t hash_directory(const FileDigestTable& table, std::span<const PathKey> keys,
+                        uint64_t host_hash) {
+  uint64_t hash = table.count == FileDigestTable::kMaxCount ? host_hash : 0;
+  for (const PathKey key : keys) {
+    const FileDigest* const digest = find_file_digest(table.get_digests(), key);
+    if (digest == nullptr) continue;
+    const uint64_t contents_hash = digest->load_contents_hash();
+    const std::array<uint64_t, 3> values{
+        to_index(key), digest->status_hash,
+        contents_hash == FileDigest::kPendingHash ? digest->identity_hash : contents_hash};
+    hash = compute_checksum(values.data(), sizeof values, hash);
+  }
+  return hash;
+}
+
 struct PendingFile {
   off_t size = 0;
   std::string path;
@@ -162,8 +178,15 @@ void HashTask::serve_requests() {
 CommonFileHasher::CommonFileHasher(const std::vector<std::string>& directories, Mapping table,
                                    std::chrono::milliseconds timeout) {
   Listing listing;
-  for (const std::string& directory : directories)
-    list_path(fs::weakly_canonical(directory), listing);
+  std::map<std::string, std::vector<PathKey>> directory_keys;
+  for (const std::string& directory : directories) {
+    const fs::path path = fs::weakly_canonical(directory);
+    Listing directory_listing;
+    list_path(path, directory_listing);
+    for (const auto& [key, file] : directory_listing) directory_keys[path].push_back(key);
+    listing.merge(directory_listing);
+    while (listing.size() > FileDigestTable::kMaxCount) listing.erase(std::prev(listing.end()));
+  }
   if (listing.empty()) return;
   const std::shared_ptr<HashTask> task(new HashTask{std::move(table), token_});
   const std::string boot_id = read_boot_id();
@@ -176,7 +199,14 @@ CommonFileHasher::CommonFileHasher(const std::vector<std::string>& directories, 
                                   file.size == 0 ? kNoContentsHash : FileDigest::kPendingHash};
     if (file.size != 0) task->files.push_back({file.size, std::move(file.path), index});
   }
-  if (task->files.empty()) return;
+  const auto hash_directories = [&] {
+    for (const auto& [path, keys] : directory_keys)
+      directory_hashes_[path] = hash_directory(task->table, keys, host_hash);
+  };
+  if (task->files.empty()) {
+    hash_directories();
+    return;
+  }
   std::ranges::sort(task->files, {}, &PendingFile::size);
   size_t initial_count = 0;
   for (off_t remaining_size = kMaxInitialSizeBytes;
@@ -204,6 +234,7 @@ CommonFileHasher::CommonFileHasher(const std::vector<std::string>& directories, 
   // The ranks' first checkpoints have the hashes that exist by now.
   if (initial_hashes.wait_until(deadline) == std::future_status::ready)
     task->has_new_hashes = false;
+  hash_directories();
   start_detached_task([task] { task->serve_requests(); });
 }
 

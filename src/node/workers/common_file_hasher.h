@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,7 +20,12 @@ class CommonFileHasher {
   CommonFileHasher(const std::vector<std::string>& directories, Mapping table,
                    std::chrono::milliseconds timeout);
 
+  // One hash for each directory, by its path without symbolic links, as of the constructor's end.
+  // Equal hashes on two nodes mean equal copies.
+  const std::map<std::string, uint64_t>& get_directory_hashes() const { return directory_hashes_; }
+
  private:
+  std::map<std::string, uint64_t> directory_hashes_;
   // The threads have a weak reference to it.
   const std::shared_ptr<bool> token_ = std::make_shared<bool>();
 };

@@ -38,7 +38,9 @@ void UnverifiedResults::store_node_uses() {
   for (const Rank rank : replicas.get_local_ranks()) {
     PathUseEntry entry;
     std::ranges::copy_if(uses, std::back_inserter(entry.uses), [&](const PathUse& use) {
-      return (use.kind == PathUseKind::change || use.rank == rank) &&
+      const bool is_node_use =
+          use.kind == PathUseKind::change || use.kind == PathUseKind::initial_state;
+      return (is_node_use || use.rank == rank) &&
              !replicas.get_record(rank).path_uses.contains(use);
     });
     if (!entry.uses.empty()) log_.append_entry(to_shard(rank), std::move(entry));

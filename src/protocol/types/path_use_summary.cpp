@@ -25,8 +25,9 @@ std::set<PathUse> summarize_path_uses(std::set<PathUse> uses, uint64_t barrier_c
             {.key = kAnyPathKey,
              .path = "a --common-directory (in which a path has changed before the snapshot)"});
         break;
-      // A restore enters those of the open files again.
+      // A restore enters the dependencies of the open files again, and each job has its own states.
       case PathUseKind::dependency:
+      case PathUseKind::initial_state:
         break;
       case PathUseKind::access:
         summary.insert(has_excess_accesses && use.key != kSubprocessLockKey

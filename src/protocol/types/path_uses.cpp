@@ -13,9 +13,8 @@ constexpr uint64_t kLockUseBarrierCount = 6;
 
 // Uses with one owner do not conflict.
 uint64_t get_owner(const PathUse& use) {
-  return use.kind == PathUseKind::change || use.kind == PathUseKind::dependency
-             ? use.observer
-             : to_index(use.rank);
+  return use.kind == PathUseKind::access || use.kind == PathUseKind::write ? to_index(use.rank)
+                                                                           : use.observer;
 }
 
 }  // namespace
@@ -55,6 +54,11 @@ void PathConflictFinder::check_pair(const PathUse& first, const PathUse& second)
   if (first.kind == PathUseKind::dependency && second.kind == PathUseKind::change) {
     conflict_ = {first.rank, fmt::format("on another host, it uses {}, which has changed on one "
                                          "host's disk during the job",
+                                         second.path)};
+  } else if (first.kind == PathUseKind::dependency && second.kind == PathUseKind::initial_state) {
+    conflict_ = {first.rank, fmt::format("it starts again on another host, and uses the "
+                                         "--common-directory {}, whose copies differed between "
+                                         "the hosts or were not hashed at their start",
                                          second.path)};
   } else if (is_write_conflict && is_output_key(first.key)) {
     conflict_ = {first.rank,

@@ -1,6 +1,7 @@
 // The uses of file locks, and of paths in the common directories, that make a job's result
 // unverified. Two uses with one key conflict, in either order, if they are
-// - a dependency, and a change that another node has seen, or
+// - a dependency, and a change that another node has seen,
+// - a dependency, and an initial state with another hash, or
 // - a write, and another rank's access.
 // A lock is free only between its holder's failure and the restore, and the holder reports that
 // write with its next arrival at a barrier. So the accesses of locked files expire.
@@ -18,9 +19,10 @@ struct PathUse {
   PathKey key{};
   PathUseKind kind = PathUseKind::change;
   Rank rank{};
-  // The incarnation of the node that has seen the use.
+  // The incarnation of the node that has seen the use. With a key of compute_initial_state_key(),
+  // it is that node's hash of the directory.
   uint64_t observer = 0;
-  // Only a change, and the write of an output key, have it.
+  // Only a change, an initial state and the write of an output key have it.
   std::string path;
   // Only the use of a locked file has it: the barriers that its node had seen when it stored it.
   std::optional<uint64_t> barrier_count;

@@ -149,6 +149,7 @@ void HostPaths::record_first_host(FirstHost first_host) {
     const FileIdentity identity = read_path_identity(directory.c_str());
     if (identity != FileIdentity{}) shared_volumes_->emplace(directory, identity);
   }
+  first_host.is_displaced_start = is_on_other_host_;
   predictor_ = new PathClassifier(first_host, changed_paths);
   classifier_ = new PathClassifier(std::move(first_host), changed_paths, &recorder_);
   has_common_directories_ = has_common_directories;

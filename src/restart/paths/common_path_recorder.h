@@ -25,6 +25,10 @@ class CommonPathRecorder {
   // why the result is unverified.
   void record_access(const PathEntry& entry, PathAccess access) const;
   const char* record_displaced_access(const PathEntry& entry, PathAccess access) const;
+  // A rank without the digests of its first host uses a path in the common directory `directory`.
+  void record_directory_dependency(std::string_view directory) const {
+    insert_key(compute_initial_state_key(directory), PathUseKind::dependency);
+  }
   // A displaced rank changes `entry` on this host.
   void record_write(const PathEntry& entry, PathAccess access) const;
 

@@ -154,13 +154,29 @@ std::optional<FixedMessage> PathClassifier::check_path(int process_id, int direc
   while (const PathEntry* const entry = walk.find_next_entry()) {
     const PathAccess entry_access = get_entry_access(*entry, access);
     const char* clause = check_entry(*entry, entry_access);
-    if (clause == nullptr && is_watched_entry(*entry, entry_access))
+    if (clause == nullptr && is_watched_entry(*entry, entry_access)) {
+      record_directory_dependencies(*entry, entry_access);
       clause = recorder_->record_displaced_access(*entry, entry_access);
+    }
     if (clause != nullptr) return FixedMessage("uses {:.400}, {}", entry->path, clause);
   }
   if (!walk.has_failed()) return std::nullopt;
   return FixedMessage("uses the path '{:.400}', which cannot be resolved in {} bytes", path,
                       PATH_MAX);
+}
+
+// No checkpoint has the digests of a second start's first host, so the nodes compare whole
+// directories. A new file or directory depends on no input.
+void PathClassifier::record_directory_dependencies(const PathEntry& entry,
+                                                   PathAccess access) const {
+  if (!first_host_.is_displaced_start || access == PathAccess::replace ||
+      access == PathAccess::create_directory) {
+    return;
+  }
+  for (const std::string& directory : first_host_.common_directories) {
+    if (is_within_directory(entry.path, directory))
+      recorder_->record_directory_dependency(directory);
+  }
 }
 
 void PathClassifier::record_common_path(int process_id, int directory, std::string_view path,

@@ -27,6 +27,8 @@ struct FirstHost {
   // These two are empty if the rank has none; see descriptors/scratch_root.h.
   std::string scratch_directory;
   std::string scratch_link;
+  // The process is a second start, and the first one may have run on another host.
+  bool is_displaced_start = false;
 };
 
 // The statfs::f_type of the entry, or of its deepest existing ancestor.
@@ -63,6 +65,7 @@ class PathClassifier {
  private:
   // Returns null, or a relative clause that tells why `entry` is in no class.
   const char* check_entry(const PathEntry& entry, PathAccess access) const;
+  void record_directory_dependencies(const PathEntry& entry, PathAccess access) const;
   bool is_required_directory(const PathEntry& entry) const;
   bool is_common_link(const PathEntry& entry) const;
   bool is_common_entry(const PathEntry& entry) const;
