@@ -31,7 +31,8 @@ entries beyond 250,000 not at all. Now whatever was not shown equal is unverifie
 | Equal modification times, or agreement of the surviving hosts | The finding's copies can meet both |
 | Hashing the installation | It is tens of gigabytes of `/usr`, `/opt` and read-only mounts, whose files differ harmlessly between hosts. Without a hash, each restart that imports a module would be unverified |
 
-**Remaining.** A second start in `main` has no checkpoint, and so no table. Comparing it needs the tables in the shards, which is a change of the protocol. Installations are not compared.
+**Remaining.** [A second start](second-start-reads-differing-common-input.md) has no table, and compares whole directories. [Installations](differing-installation-changes-result.md) and
+[`--restart phases`](phases-restart-reads-differing-input.md) compare nothing.
 
 **Cost.** Each node calls `lstat` for each entry, and reads the common directories once. Each rank keeps 32 bytes for each file. A crash before a file's hash is stored now gives status 1 with
 equal copies too, as in the finding's control, and so does any crash with a directory far beyond 250,000 entries. An empty job on two local nodes, old and new alternately, three runs each:
