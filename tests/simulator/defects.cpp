@@ -37,10 +37,47 @@ void drop_suffixes(Defect defect, Packet& packet) {
   }
 }
 
+// An archive that collects the ranks, shards and blocks of a message, other than keys.
+struct IdentifierCollector {
+  template <class... Values>
+  void operator()(Values&&... values) {
+    (collect_value(values), ...);
+  }
+
+  template <class Value>
+  void collect_value(Value& value) {
+    if constexpr (std::is_same_v<Value, Rank> || std::is_same_v<Value, ShardId> ||
+                  std::is_same_v<Value, BlockId>) {
+      setters.push_back([&value](uint32_t index) { value = Value{index}; });
+    } else if constexpr (requires { value.serialize(*this); }) {
+      value.serialize(*this);
+    } else if constexpr (requires { value.valueless_by_exception(); }) {
+      std::visit(std::ref(*this), value);
+    } else if constexpr (requires { value.second; }) {
+      (*this)(value.first, value.second);
+    } else if constexpr (requires { value.value_or(*value); }) {
+      if (value) collect_value(*value);
+    } else if constexpr (std::ranges::range<Value>) {
+      for (auto&& element : value) collect_value(element);
+    }
+  }
+
+  std::vector<std::function<void(uint32_t)>> setters;
+};
+
+void invalidate_identifier(Random& random, Message& message) {
+  IdentifierCollector collector;
+  collector(message);
+  if (collector.setters.empty()) return;
+  collector.setters[random.draw_below(collector.setters.size())](2 * kBlockCount);
+}
+
 }  // namespace
 
 std::optional<Packet> apply_defect_at_source(Defect defect, Random& random, Packet& packet) {
   Message& message = packet.envelope.message;
+  if (defect == Defect::invalid_identifier && random.draw_chance(1))
+    invalidate_identifier(random, message);
   if (defect == Defect::early_acknowledgement) return forge_acknowledgement(packet);
   if (auto* append = std::get_if<LogAppend>(&message); append && defect == Defect::partial_commit) {
     drop_staged_diffs(random, *append);
