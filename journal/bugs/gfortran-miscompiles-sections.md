@@ -30,8 +30,8 @@ where a pointer is associated with a component, the plugin moves the span into t
 The rule first covered temporaries too, which broke `plane(1:2, 1:2) => cells%depth`, because the front end sets that span from a constant. `cells%depth` itself for `class(*)` lacks the component's offset, and is a compile error.
 This was run with release 12 only.
 
-**Spans that strides cannot express** (`fortran_component_pointer_loses_span`). An error at the association would refuse programs that work, because element accesses and `select type` use the span.
-So `gfortran_spans.cpp` acts on the uses of pointers. An offset that is added to their data without the span is scaled at run time. Where such an array reaches a descriptor, a procedure or an intrinsic that ignores spans,
+**Spans that strides cannot express** (`fortran_component_pointer_loses_span`, open). This attempt [was undone](gfortran-plugin-reads-undefined-spans.md). An error at the association would refuse programs that work, because element accesses and `select type` use the span.
+So the pass of ba2aaa80 acted on the uses of pointers. An offset that is added to their data without the span is scaled at run time. Where such an array reaches a descriptor, a procedure or an intrinsic that ignores spans,
 the program stops with the line if the span exceeds the element size and there are several elements. A probe had 3,326 programs: 7 types, 5 kinds of pointer, 51 uses, and a component or a plain array as the target.
 
 | Release | Wrong with status 0, before | After | Errors with a line, after |
@@ -44,7 +44,7 @@ What remains is `is_contiguous`, deferred lengths, which are mostly wrong for pl
 - The first version read the span of temporaries and of all class containers. gfortran leaves some uninitialized, which gave a false error. A polymorphic pointer's span now counts only if its assignment has stored a copy in `dtype.version`.
 - Release 16 stores the element size 1 for a module's pointer with a deferred length, so the scaling made right programs wrong. Release 10 got false errors for such pointers, and for `shape`. The pass runs only in releases 12 to 14.
 - `associated(p, cells%depth)` gets the descriptor of `cells` without the component's offset. It is an error if `p` begins in the first cell, because only then can the answer be true. That includes a pointer to another component, for which false was right.
-- Under `rank (*)`, gfortran passed the descriptor in place of its data, which the plugin now substitutes.
+- Under `rank (*)`, gfortran passed the descriptor in place of its data, which the plugin now substitutes. This repair stays.
 - Cost: a few comparisons per call with a noncontiguous pointer. A stencil over such pointers has as many instructions as before. A loop of two operations over a polymorphic pointer took 0.64, 0.63 and 0.57 s instead of 0.63, 0.50 and 0.53,
   on a loaded machine. Before the test of the stored copy came first, it took 1.9 times as long.
 
@@ -52,12 +52,12 @@ What remains is `is_contiguous`, deferred lengths, which are mostly wrong for pl
 Concatenation with an empty string does not compile, and an array constructor gives wrong characters. The plugin now lets the front end compute a length of the substring's own, for which it needs the offset of one member of `gfc_expr`.
 Of 110 forms, 37 agreed with flang 22 without the plugin, 61 with the earlier one, and 90 now. None of the other 20 is right without the plugin: `fortran_deferred_length_section_is_wrong` stays open, because the length is lost inside the front end.
 
-**Tests.** The findings, `CompilerSupport.MiscompiledSectionsAreRefused`, `CompilerSupport.PointerToAComponentHasItsElements`, `CompilerSupport.SpanOfAPointerIsUsedOrRefused` and `CompilerSupport.TransferOfAComponentIsRight`.
+**Tests.** The findings, `CompilerSupport.MiscompiledSectionsAreRefused`, `CompilerSupport.PointerToAComponentHasItsElements`, `CompilerSupport.AssumedSizeRankPassesItsData` and `CompilerSupport.TransferOfAComponentIsRight`.
 
 **Two more forms** (`fortran_contiguous_associate_is_miscompiled`, from the tester of clients and paging, a model). An associate name for a `contiguous` argument now has the test of strides too.
 Only the third member of the front end's `lang_type` shows that attribute, which was checked with release 12 only. The part of a complex array for a pointer argument is a compile error.
 
-**Three more forms**, from the tester of the manual's pages on clients, a model. Each was run with releases 12, 13 and 14.
+**Three more forms**, from the tester of the manual's pages on clients, a model. Each was run with releases 12, 13 and 14. The first two fixes [were undone](gfortran-plugin-reads-undefined-spans.md).
 
 | Form | What the front end emits | Fix in the plugin |
 |---|---|---|
@@ -66,4 +66,4 @@ Only the third member of the front end's `lang_type` shows that attribute, which
 | `p => grid%waves%im`, before release 14 | The same code as for `%re` | A compile error, which `%re` gets too, although it was right |
 
 The first version of the last check refused `c_f_pointer(c_loc(grid%waves), p, ...)`, which only its span distinguishes. The first check of `associated` compared element sizes, whereas the library compares spans,
-so it stopped a polymorphic pointer to a whole array of an extension. The tests are `CompilerSupport.SpanOfAPointerIsUsedOrRefused` and `CompilerSupport.PointerToAPartOfAComplexComponentIsRefused`.
+so it stopped a polymorphic pointer to a whole array of an extension. The test is `CompilerSupport.PointerToAPartOfAComplexComponentIsRefused`.

@@ -121,19 +121,14 @@ TEST_F(CompilerSupport, PointerToAComponentHasItsElements) {
             "passed\npassed\n");
 }
 
-// A compiler without these bugs would print "right" in place of each error.
-TEST_F(CompilerSupport, SpanOfAPointerIsUsedOrRefused) {
-  const std::string output = run_with_installation(R"sh(
+TEST_F(CompilerSupport, AssumedSizeRankPassesItsData) {
+  EXPECT_EQ(run_with_installation(R"sh(
     for option in -O0 "-O2 -fchecking -fcheck=bounds"; do
-      gfortran $option -fopenmp "$tests/bindings/compilers/component_spans.f90" \
+      gfortran $option "$tests/bindings/compilers/assumed_size_rank.f90" \
         $(pkg-config --cflags --libs tidemark-fortran)
-      ./a.out elements
-      for form in argument string intrinsic associate remapping polymorphic associated \
-          derived parent; do
-        ./a.out $form 2>&1 | grep -c -e '^right' -e '^At line [0-9]* of file .*component_spans'
-      done
-    done)sh");
-  EXPECT_THAT(output, testing::MatchesRegex("(right\n(1\n){9}){2}"));
+      ./a.out
+    done)sh"),
+            "passed\npassed\n");
 }
 
 // The other pointer assignments of that file must compile.

@@ -16,8 +16,7 @@ endif()
 if(IS_ABSOLUTE "${plugin_header}")
   enable_language(CXX)
   add_library(tidemark_gfortran MODULE gfortran_plugin.cpp gfortran_section_checks.cpp
-                                       gfortran_component_strides.cpp gfortran_spans.cpp
-                                       gfortran_runtime_checks.cpp
+                                       gfortran_component_strides.cpp
                                        gfortran_transfer.cpp)
   get_filename_component(plugin_include_directory ${plugin_header} DIRECTORY)
   target_include_directories(tidemark_gfortran SYSTEM PRIVATE ${plugin_include_directory})

@@ -35,7 +35,12 @@ tree find_element_size(tree descriptor, tree component_type) {
 // The statements leave a span that is no multiple of `element_size`.
 gimple_seq build_stride_update(tree descriptor, tree element_size) {
   gimple_seq statements = nullptr;
-  const auto evaluate = [&](tree expression) { return add_evaluation(statements, expression); };
+  const auto evaluate = [&](tree expression) {
+    gimple_seq part = nullptr;
+    tree value = force_gimple_operand(unshare_expr(expression), &part, true, NULL_TREE);
+    gimple_seq_add_seq(&statements, part);
+    return value;
+  };
   tree span = build_member(descriptor, "span");
   tree type = TREE_TYPE(span);
   tree size = fold_convert(type, element_size);

@@ -1,4 +1,4 @@
-// The passes of this gfortran plugin make procedures reload their arguments after calls,
+// A gfortran plugin with three passes. They make procedures reload their arguments after calls,
 // report temporary copies of arguments to tidemark/argument_copies.h, and refuse the sections that
 // gfortran passes wrongly.
 #include "gfortran_plugin.h"
@@ -287,11 +287,11 @@ int plugin_init(plugin_name_args* plugin, plugin_gcc_version* version) {
   lang_hooks.handle_option(OPT_fcheck_, "array-temps", 1, 0, UNKNOWN_LOCATION, nullptr);
   // That optimization would copy every noncontiguous argument, without a warning.
   flag_repack_arrays = 0;
-  register_pass_info passes[] = {{new ArgumentMemoryPass, "ssa", 1, PASS_POS_INSERT_AFTER},
-                                 {new ArgumentCopyPass, "cfg", 1, PASS_POS_INSERT_BEFORE},
-                                 {create_section_check_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE},
-                                 {create_component_stride_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE},
-                                 {create_span_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE}};
+  register_pass_info passes[] = {
+      {new ArgumentMemoryPass, "ssa", 1, PASS_POS_INSERT_AFTER},
+      {new ArgumentCopyPass, "cfg", 1, PASS_POS_INSERT_BEFORE},
+      {create_section_check_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE},
+      {create_component_stride_pass(), "cfg", 1, PASS_POS_INSERT_BEFORE}};
   for (register_pass_info& pass : passes)
     register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   register_callback(plugin->base_name, PLUGIN_START_UNIT, repair_transfer, nullptr);

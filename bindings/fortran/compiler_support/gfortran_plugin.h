@@ -1,8 +1,6 @@
 // What the passes of the gfortran plugin share.
 #pragma once
 
-#include <initializer_list>
-
 // clang-format off
 // GCC's headers depend on this order.
 #include <gcc-plugin.h>
@@ -86,57 +84,8 @@ inline tree find_member_owner(tree reference, const char* name) {
   return find_element_type_name(TREE_TYPE(record)) != nullptr ? record : NULL_TREE;
 }
 
-// The associate name of SELECT RANK is an artificial variable, such as __tmp_REAL_8_rank_1.
-inline bool is_select_rank_name(tree descriptor) {
-  return has_name_prefix(descriptor, "__tmp_") &&
-         strstr(IDENTIFIER_POINTER(DECL_NAME(descriptor)), "_rank_") != nullptr;
-}
-
-// This includes the arrays of a BLOCK construct, which are packed unless they are contiguous.
-inline bool is_associate_name(tree descriptor) {
-  if (is_select_rank_name(descriptor)) return true;
-  return !DECL_ARTIFICIAL(descriptor) && !is_global_var(descriptor) &&
-         !chain_member(descriptor, BLOCK_VARS(DECL_INITIAL(current_function_decl)));
-}
-
-// The front end's gfc_array_kind, which has no plugin header.
-enum ArrayKind {
-  kUnknownArray,
-  kAssumedShape,
-  kContiguousAssumedShape,
-  kAssumedRank,
-  kContiguousAssumedRank,
-  // These two have other values after release 14.
-  kPointerArray = 6,
-  kContiguousPointerArray
-};
-
-// The front end's lang_type begins with the rank, the corank and the kind.
-inline int get_array_kind(tree type) {
-  if (find_element_type_name(type) == nullptr) return kUnknownArray;
-  const int* const members = reinterpret_cast<const int*>(TYPE_LANG_SPECIFIC(type));
-  return members == nullptr ? kUnknownArray : members[2];
-}
-
-// Adds the evaluation of `expression` to `statements`, and returns the operand with its value.
-inline tree add_evaluation(gimple_seq& statements, tree expression) {
-  gimple_seq part = nullptr;
-  tree value = force_gimple_operand(unshare_expr(expression), &part, true, NULL_TREE);
-  gimple_seq_add_seq(&statements, part);
-  return value;
-}
-
-// Inserts `body` before `position`. It runs if all `conditions` hold, which are evaluated in order
-// until one is false.
-void insert_conditional(gimple_stmt_iterator& position, std::initializer_list<tree> conditions,
-                        gimple_seq body);
-// Likewise inserts an error that has `message` and the line of the statement at `position`.
-void insert_runtime_check(gimple_stmt_iterator& position, std::initializer_list<tree> conditions,
-                          const char* message);
-
-// These three precede the control flow graph.
+// These two precede the control flow graph.
 opt_pass* create_section_check_pass();
-opt_pass* create_span_pass();
 opt_pass* create_component_stride_pass();
 // For PLUGIN_START_UNIT, which precedes the parser.
 void repair_transfer(void* event_data, void* user_data);

@@ -68,12 +68,35 @@ void check_element_type(gimple* call, tree argument, tree dummy_type) {
            actual_name);
 }
 
+gcall* build_gap_error(location_t location) {
+  const expanded_location position = expand_location(location);
+  char* const line = xasprintf("At line %d of file %s", position.line, position.file);
+  tree line_text = build_text(line);
+  free(line);
+  tree function = build_fn_decl(
+      "_gfortran_runtime_error_at",
+      build_varargs_function_type_list(void_type_node, ptr_type_node, ptr_type_node, NULL_TREE));
+  // It does not return.
+  TREE_THIS_VOLATILE(function) = 1;
+  return gimple_build_call(function, 2, line_text,
+                           build_text("gfortran passes a noncontiguous associate name without its "
+                                      "strides; pass the selector itself"));
+}
+
 // Older releases pass an associate name to an explicit-shape or contiguous argument without packing
 // it.
 void insert_gap_check(gimple_stmt_iterator& call, tree descriptor) {
-  insert_runtime_check(call, {build_gap_test(descriptor)},
-                       "gfortran passes a noncontiguous associate name without its strides; pass "
-                       "the selector itself");
+  const location_t location = gimple_location(gsi_stmt(call));
+  gimple_seq statements = nullptr;
+  tree has_gap = force_gimple_operand(build_gap_test(descriptor), &statements, true, NULL_TREE);
+  tree error_label = create_artificial_label(location);
+  tree call_label = create_artificial_label(location);
+  gimple_seq_add_stmt(&statements, gimple_build_cond(NE_EXPR, has_gap, boolean_false_node,
+                                                     error_label, call_label));
+  gimple_seq_add_stmt(&statements, gimple_build_label(error_label));
+  gimple_seq_add_stmt(&statements, build_gap_error(location));
+  gimple_seq_add_stmt(&statements, gimple_build_label(call_label));
+  gsi_insert_seq_before(&call, statements, GSI_SAME_STMT);
 }
 
 // Returns the variable if `reference` is the data member of a descriptor, or NULL_TREE.
@@ -85,17 +108,27 @@ tree find_descriptor(tree reference) {
                                                                                    : NULL_TREE;
 }
 
-// For `cells%velocity` of a derived type, a polymorphic argument gets the descriptor of `cells`.
-// `table` is the virtual table of the argument, which may belong to another file.
-void insert_record_check(gimple_stmt_iterator& position, tree table, tree descriptor) {
-  tree record_size = TYPE_SIZE_UNIT(gfc_get_element_type(TREE_TYPE(descriptor)));
-  if (record_size == NULL_TREE || TREE_CODE(record_size) != INTEGER_CST) return;
-  insert_runtime_check(
-      position,
-      {fold_build2(LT_EXPR, boolean_type_node, fold_convert(sizetype, build_member(table, "_size")),
-                   record_size)},
-      "gfortran passes whole records instead of this component to a polymorphic argument; assign "
-      "the component to an array, and pass that");
+// The associate name of SELECT RANK is an artificial variable, such as __tmp_REAL_8_rank_1.
+bool is_select_rank_name(tree descriptor) {
+  return has_name_prefix(descriptor, "__tmp_") &&
+         strstr(IDENTIFIER_POINTER(DECL_NAME(descriptor)), "_rank_") != nullptr;
+}
+
+// This includes the arrays of a BLOCK construct, which are packed unless they are contiguous.
+bool is_associate_name(tree descriptor) {
+  if (is_select_rank_name(descriptor)) return true;
+  return !DECL_ARTIFICIAL(descriptor) && !is_global_var(descriptor) &&
+         !chain_member(descriptor, BLOCK_VARS(DECL_INITIAL(current_function_decl)));
+}
+
+// Whether `type` is the descriptor of an assumed-shape argument with the attribute CONTIGUOUS.
+bool is_contiguous_dummy(tree type) {
+  // The front end's lang_type has no plugin header. It begins with the rank, the corank and the
+  // gfc_array_kind.
+  constexpr int kAssumedShapeContiguous = 2;
+  const int* const members = reinterpret_cast<const int*>(TYPE_LANG_SPECIFIC(type));
+  return find_element_type_name(type) != nullptr && members != nullptr &&
+         members[2] == kAssumedShapeContiguous;
 }
 
 // Whether `reference` is a component of one of the program's derived types. The records for common
@@ -186,7 +219,7 @@ class SectionChecker {
     for (auto iterator = gsi_start(body); !gsi_end_p(iterator); gsi_next(&iterator)) {
       // A branch may have replaced the data by a packed copy.
       if (gimple_code(gsi_stmt(iterator)) == GIMPLE_LABEL) descriptors_.empty();
-      if (is_gimple_assign(gsi_stmt(iterator))) visit_assignment(iterator);
+      if (is_gimple_assign(gsi_stmt(iterator))) visit_assignment(gsi_stmt(iterator));
       if (is_program_call(gsi_stmt(iterator))) visit_call(iterator);
     }
     gimple_set_body(current_function_decl, body);
@@ -199,12 +232,11 @@ class SectionChecker {
            (is_associate_name(value) || associate_sections_.contains(value));
   }
 
-  void visit_assignment(gimple_stmt_iterator& iterator) {
-    gimple* const statement = gsi_stmt(iterator);
+  void visit_assignment(gimple* statement) {
     tree target = gimple_assign_lhs(statement);
     tree value = gimple_assign_rhs1(statement);
     if (GCCPLUGIN_VERSION_MAJOR < 14) complex_parts_.visit_assignment(statement);
-    if (TREE_CODE(target) == COMPONENT_REF) visit_container_member(iterator, target, value);
+    if (TREE_CODE(target) == COMPONENT_REF) visit_container_member(statement, target, value);
     tree descriptor = find_descriptor(value);
     if (descriptor != NULL_TREE && is_associated_descriptor(descriptor)) {
       descriptors_.put(target, descriptor);
@@ -219,19 +251,13 @@ class SectionChecker {
   }
 
   // For `cells%depth`, a class(*) argument gets the component's type and the descriptor of `cells`.
-  void visit_container_member(gimple_stmt_iterator& iterator, tree member, tree value) {
+  void visit_container_member(gimple* statement, tree member, tree value) {
     tree container = TREE_OPERAND(member, 0);
     if (!has_name_prefix(container, "class.")) return;
     if (is_intrinsic_type_table(value)) intrinsic_containers_.add(container);
-    if (TREE_CODE(value) == ADDR_EXPR && has_name_prefix(TREE_OPERAND(value, 0), "__vtab_"))
-      tables_.put(container, TREE_OPERAND(value, 0));
-    if (TREE_CODE(value) == VIEW_CONVERT_EXPR) value = TREE_OPERAND(value, 0);
     const char* const type_name = find_element_type_name(TREE_TYPE(value));
-    const tree* const table = tables_.get(container);
-    if (table == nullptr || !is_derived_type_name(type_name)) return;
-    if (!intrinsic_containers_.contains(container))
-      return insert_record_check(iterator, *table, value);
-    error_at(gimple_location(gsi_stmt(iterator)),
+    if (!intrinsic_containers_.contains(container) || !is_derived_type_name(type_name)) return;
+    error_at(gimple_location(statement),
              "gfortran would pass the first component of type %qs to this polymorphic argument; "
              "associate a pointer with the component, and pass that",
              type_name);
@@ -250,8 +276,7 @@ class SectionChecker {
       const tree* const descriptor = descriptors_.get(argument);
       if (descriptor != nullptr && TREE_CODE(dummy_type) == ARRAY_TYPE)
         insert_gap_check(iterator, *descriptor);
-      if (TREE_CODE(argument) == ADDR_EXPR &&
-          get_array_kind(dummy_type) == kContiguousAssumedShape &&
+      if (TREE_CODE(argument) == ADDR_EXPR && is_contiguous_dummy(dummy_type) &&
           is_associated_descriptor(TREE_OPERAND(argument, 0)))
         insert_gap_check(iterator, TREE_OPERAND(argument, 0));
     }
@@ -264,8 +289,6 @@ class SectionChecker {
   hash_set<tree> associate_sections_;
   // The temporaries for class(*) arguments of an intrinsic type.
   hash_set<tree> intrinsic_containers_;
-  // From the temporary for a polymorphic argument to its virtual table, if that is constant.
-  hash_map<tree, tree> tables_;
   ComplexPartChecker complex_parts_;
 };
 

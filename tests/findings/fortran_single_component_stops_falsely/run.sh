@@ -1,0 +1,11 @@
+#!/bin/bash
+# A section of a parent component with one element or none is a polymorphic argument. In the control, the array is plain.
+source "$(dirname "$0")/../support/common.sh"
+require_commands gfortran
+packages=tidemark-fortran compile_program gfortran -O1 "$source_directory/program.f90" -o program
+start_job job.log --nodes 2 --workers 1 -- ./program $([[ $mode == control ]] && echo plain)
+wait_for_job
+head -n 5 job.log
+((job_status == 0)) || finish_test 1 "BUG: a correct program has ended with status $job_status"
+grep -qx 'RESULT 2 0' job.log || finish_test 1 "BUG: status 0, but the result is wrong"
+finish_test 0 "PASS: the result is right"
