@@ -49,6 +49,8 @@ std::map<std::string, std::string> read_extended_attributes(const std::string& p
 }
 
 long compute_file_checksums(int descriptor, UndoRecord& record) {
+  // read_bytes() grants the owner access for a moment, but the node that compares them does not.
+  if (call_kernel(SYS_access, record.path.c_str(), R_OK) == -EACCES) return 0;
   std::vector<uint64_t> checksums;
   std::vector<std::byte> bytes;
   for (int64_t offset = 0; offset < record.file_size; offset += kFileChunkSize) {

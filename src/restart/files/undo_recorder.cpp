@@ -389,6 +389,7 @@ void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
 
 void UndoRecorder::append_checked_record(UndoRecord record) {
   const Handle file(record.path, O_PATH | O_NOFOLLOW);
+  revalidate_inode(file.get(), "");
   const struct stat status = get_descriptor_status(file.get()).status;
   if (S_ISREG(status.st_mode) && is_unchanged_since_start(status)) {
     record.file_size = status.st_size;
