@@ -21,4 +21,6 @@ A test of the element count would still stop a procedure that only asks for the 
 
 **Cost.** `fortran_component_pointer_loses_span` is open again. Its forms, `associated(p, cells%depth)` and a component of a derived type for a polymorphic argument are as wrong as without the plugin.
 
-**Tests.** The four findings.
+**Tests.** The four findings. Arrays from `pack`, `reshape`, `cshift`, `move_alloc`, `c_f_pointer`, function results and `CFI_allocate` gave the same output with and without the plugin, with five values on the stack and three optimization levels.
+Of 2,646 executable tests of GCC 12's `gfortran.dg`, 2,478 passed with the plugin at `-O1`, and 165 failed without it too. Three failed because of the harness's order of modules or its shared library.
+A further probe found `fortran_component_of_packed_array_is_wrong`, which is as wrong without the plugin, and stays open.
