@@ -13,7 +13,9 @@ give an outdated directory a path that counts as done. It has a fixed size, and 
 Without a boot ID, as with `subset=pid`, all hosts had one identity, so a restart elsewhere could skip the checks of paths. The host name now stands in (from reading; no test).
 
 **Not fixed.** Subprocesses are traced only on another host. After a resume on the first host, a subprocess can see a cached entry from before the rollback in a directory
-that the rank itself has not used yet (from reading).
+that the rank itself has not used yet. The auditor of the known issues, a model, ran `nfs_resume_reads_rolled_back_file` with `popen("cat data/value")`, once in each variant.
+With that subprocess in both jobs, the total was 34 instead of 30, and 30 after a remount, but the first job's subprocess made both resumes unverified. With it in the resumed job alone,
+the total was right, for a reason that was not found. So the stale read exists, and no script shows it with status 0.
 
 **Tests.** `nfs_restart_misses_own_file`, `nfs_restart_repeats_mkdir`, `nfs_resume_reads_rolled_back_file`.
 
