@@ -97,7 +97,7 @@ void prepare_interval_checkpoints() {
 bool take_checkpoint_before_output(const Call& output) {
   if (!is_log_active()) return take_checkpoint_after_subprocess();
   return take_checkpoint_if([&] {
-    return has_event_before_output(output) &&
+    return (has_event_before_output(output) || log_state.options.needs_first_checkpoint()) &&
            get_descriptor_status(output.get_descriptor()).kind != DescriptorKind::device;
   });
 }

@@ -41,6 +41,8 @@ struct CallLogOptions {
   // Returns whether every backup has a checkpoint of this moment, and again true in each process
   // that restores it. It runs outside a LibraryScope; see interval_checkpoints.h.
   bool (*take_interval_checkpoint)() = nullptr;
+  // Whether the rank has taken no checkpoint since its resume from a snapshot.
+  bool (*needs_first_checkpoint)() = [] { return false; };
   // Precedes the application's receipt of another process's SIGTERM, with all signals blocked. It
   // may end the process if `is_replayable`.
   void (*accept_termination)(bool is_replayable) = [](bool) {};
