@@ -11,5 +11,7 @@ by the former (models). Both are open.
   hang into a damaged file.
   Deferring it, as for the lock of an unfinished append, has that effect too: the successor's remaining writes precede its release of the Tidemark lock.
   And whichever way it continued, the other rank has taken a restored lock, so the job would end unverified. Only a reservation gives status 0.
+- **Tried, and not kept.** `restore_file_locks` deferred every lock that it could not get at once. In one run the finding then ended after 5 s with all 12 records,
+  but with status 1: "its restart has interrupted a file lock that rank 2 also takes". So the job still fails, and the successor writes without its `flock`.
 - **Untried.** Reserve file locks job-wide, as appends are, with shared locks, ranges and `LOCK_NB`. Let a successor run between the
   halves of a barrier, which needs the previous barrier's view of each page.

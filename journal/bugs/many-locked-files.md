@@ -16,6 +16,9 @@ stress and limits (a model).
 - **Open.** The summary's wildcard makes a resume unverified if its snapshot follows a restart within six barriers, and another rank has locked over 64 files in them (`own_locks_near_restart_make_resume_unverified`).
   Exact keys have no bound in the manifest, and a node does not know whether another one has a restored lock. Coarser keys do not help: 140 files fill nearly all of 256 buckets.
   Dropping the wildcard once an arrival has carried the write would hide an access that is reported later. The exact keys would fit into the rank's list of files, which the resume does not read yet. All of this is from reading.
+- **Tried, and not kept.** `summarize_path_uses` kept all accesses exactly. The open finding then passed. With 2,000 locked files per step, the manifest grew from 3,388 to 3,267,609 bytes,
+  about 230 for each file of the last seven barriers. At that rate about 290,000 files exceed `kMaxManifestSize`, so the job with 384,000 below could get an unreadable or failed snapshot (computed).
+  A higher bound would only move the threshold.
 - **Rejected.** A larger table. The root of the tree would hold every lock of the job, and get all of them again in each epoch.
 - **Cost.** A rank that takes a file lock in each step adds one log entry per step, and its keys to the barrier's arrival. A job without barriers keeps its keys.
 - **Measured.** One run each on a busy machine: 12 ranks wrote 38,400 locked files and 60 steps in 5 s, and 384,000 in 26 s. Both jobs then survived a crash with status 0.

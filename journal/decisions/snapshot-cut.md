@@ -24,7 +24,7 @@ that the node opened at the release, and the polling for delivered output.
 - A rank that stays at its cut can hold a file lock, or be about to create a file for which another rank polls. That rank never reached its own cut, and
   the stop hung. Hence the cuts before a blocking lock and after 5 s.
 - A snapshot recalls exclusive pages after the release, and a waiting worker answers no recall. The cut returns them first (from reading).
-- Outputs before a cut of the log [leave the resumed rank unprotected](../bugs/resumed-rank-lacks-checkpoint.md) for one step.
+- Outputs before a cut of the log [left the resumed rank unprotected](../bugs/resumed-rank-lacks-checkpoint.md) for one step.
 - A thread's write before the cut [marked the journal](../bugs/stopped-rank-continues.md) for the wrong barrier.
 
 ## Cost

@@ -20,4 +20,5 @@ touch continue
 wait_for_job
 cat second.log
 ((job_status == 0)) || finish_test 1 "BUG: the resumed job ends with status $job_status"
+grep -qx "$(cat first.log second.log | grep -cx inside) steps" second.log || finish_test 1 "BUG: the number of lines differs from the number of steps"
 finish_test 0 "PASS: the rank has continued"
