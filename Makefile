@@ -44,9 +44,9 @@ TEST_PACKAGES := $(PACKAGING_PACKAGES) clang etcd-client etcd-server fonts-dejav
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-h5py python3-netcdf4 \
   python3-numpy python3-venv
-FINDING_PACKAGES := bindfs btrfs-progs cpio e2fsprogs flang-22 fuse3 gdal-bin gdb git munge netcdf-bin \
-  python3-fusepy python3-psutil python3-scipy python3-tqdm qemu-system-x86 rsync slurm-client \
-  slurmctld slurmd xz-utils
+FINDING_PACKAGES := bindfs btrfs-progs cpio e2fsprogs flang-22 fuse3 gdal-bin gdb git libc6-i386 munge \
+  netcdf-bin python3-fusepy python3-psutil python3-scipy python3-tqdm qemu-system-x86 rsync \
+  slurm-client slurmctld slurmd xz-utils
 CONTRACT_PACKAGES := bindfs fuse3 libnetcdff-dev numactl time
 LINT_PACKAGES := clang-format clang-tidy-22 clang-tools-14 flake8 git mypy
 FUZZ_PACKAGES := clang libclang-rt-dev

@@ -14,6 +14,11 @@ do not conflict. The reports bypass the node's table, whose room the common dire
 **Cost.** In a job with several addresses, each new local output takes one small log entry, and one entry on the way to the barrier's root. After 8,192 outputs of a rank, one key stands for the rest, and every copy from that host is unverified.
 Ranks of one host that write equal bytes to one file are unverified too.
 
-**Open.** A removal by another rank is no use: `removed_output_of_other_rank_returns`.
+**A removal by another rank** (`removed_output_of_other_rank_returns`) was no use, so the file returned with status 0. The call filter now examines the source before an `unlink` or `rename`.
+A regular local file that has changed since the process's start and is not the rank's own output counts as written. That costs one `lstat` per removal, and a path walk for such a file.
+A file that one rank removes and another writes again is now unverified after their host's loss. A subprocess's removal, and one that fails before its commit, remain unseen.
+
+**An empty lock file** (`setup_lock_file_makes_loss_unverified`, by the tester of files, a model) that two setups had truncated made the loss unverified, once the setup's empty files were outputs.
+A process's first report now omits empty files. Any later write or truncation is reported as before.
 
 **Tests.** `copies_of_shared_local_output_are_partial` and `second_writer_makes_copy_partial`.

@@ -11,3 +11,9 @@ Finding: `second_start_reads_differing_common_input`. It was a known issue from 
   an earlier job's output, or if a file had no hash at a node's start. The time was not measured.
 - **Not covered.** A host that fails before its first tick has stored no hash. The other hosts are still compared, and the result is that of a job that started without it.
 - **Tests.** The finding's script, with differing and with equal copies, and `PathConflicts.DependencyConflictsWithAnotherInitialState`.
+
+The tester of files (a model) found two faults in that fix.
+
+- `run_directory_makes_second_start_unverified`: the hash covered the nodes' own files. It now omits the run directory and the node's temporary directory if they are below the common one.
+- `second_start_misses_first_hosts_copy`: the hash was appended to the logs, but sent only with the first commit, after which no second start happens. It is now sent at once.
+  The rank's command does not wait for that. The script has to wait for a duration, so it is `slow`.

@@ -12,3 +12,10 @@ Findings: `tracer_unprotects_rank_with_tqdm` and `tracer_child_blocks_cleanup`, 
 - **Cost.** Each subprocess that follows a time without any starts a new tracer: a call of `system("true")` took 22.6 to 24.9 ms, against 23.4 to 24.5 ms before, in three alternating runs.
 - **Remaining.** While a subprocess exists, and before `tdm_init_worker`, the tracer is among the rank's children in `/proc`.
 - **Tests.** The two scripts, `tracer_child_blocks_cleanup_under_phases`, and `concurrent_subprocesses_stay_traced`.
+
+The tester of files (a model) found two more forms.
+
+- `tracer_child_blocks_setup_cleanup`: a setup that awaited all its children waited forever for both tracers. A `waitpid` that names a tracer now ends it in any setup.
+  Another `waitpid` must not end the command's tracer, because the caller may be a driver whose later child becomes the rank.
+- `killed_tracer_makes_loss_unverified`: `SIGKILL` for all children killed the tracer. A wrapper of `kill` drops that signal. It then answers signal 0 with `ESRCH`,
+  because psutil polls so for a process that `waitpid` does not report. A signal from another process still kills the tracer.

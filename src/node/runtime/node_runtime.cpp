@@ -156,7 +156,8 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                                self_.incarnation);
     // A node that rejoins starts no rank for the first time.
     file_hasher_.emplace(
-        options.restart.common_directories, store_.map_path_use_table(),
+        options.restart.common_directories, options.request_directories,
+        store_.map_path_use_table(),
         eviction_count == 0 ? options.start_timeout / 4 : std::chrono::milliseconds{});
     directory_watcher_->set_directory_hashes(file_hasher_->get_directory_hashes());
   }

@@ -175,7 +175,8 @@ void HashTask::serve_requests() {
 
 }  // namespace
 
-CommonFileHasher::CommonFileHasher(const std::vector<std::string>& directories, Mapping table,
+CommonFileHasher::CommonFileHasher(const std::vector<std::string>& directories,
+                                   const std::vector<fs::path>& job_directories, Mapping table,
                                    std::chrono::milliseconds timeout) {
   Listing listing;
   std::map<std::string, std::vector<PathKey>> directory_keys;
@@ -183,7 +184,15 @@ CommonFileHasher::CommonFileHasher(const std::vector<std::string>& directories, 
     const fs::path path = fs::weakly_canonical(directory);
     Listing directory_listing;
     list_path(path, directory_listing);
-    for (const auto& [key, file] : directory_listing) directory_keys[path].push_back(key);
+    Listing job_listing;
+    for (const fs::path& job_directory : job_directories) {
+      std::error_code error;
+      const fs::path job_path = fs::weakly_canonical(job_directory, error);
+      if (job_path.native().starts_with((path / "").native())) list_path(job_path, job_listing);
+    }
+    for (const auto& [key, file] : directory_listing) {
+      if (!job_listing.contains(key)) directory_keys[path].push_back(key);
+    }
     listing.merge(directory_listing);
     while (listing.size() > FileDigestTable::kMaxCount) listing.erase(std::prev(listing.end()));
   }

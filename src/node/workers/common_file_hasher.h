@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <string>
@@ -16,8 +17,10 @@ namespace tidemark {
 class CommonFileHasher {
  public:
   // Lists the directories, and waits up to `timeout` for those first files, whose hashes the ranks'
-  // first checkpoints then have. `table` maps the PathUseTable.
-  CommonFileHasher(const std::vector<std::string>& directories, Mapping table,
+  // first checkpoints then have. `table` maps the PathUseTable. The nodes have their own files in
+  // `job_directories`, so get_directory_hashes() omits those subdirectories.
+  CommonFileHasher(const std::vector<std::string>& directories,
+                   const std::vector<std::filesystem::path>& job_directories, Mapping table,
                    std::chrono::milliseconds timeout);
 
   // One hash for each directory, by its path without symbolic links, as of the constructor's end.

@@ -45,6 +45,9 @@ void UnverifiedResults::store_node_uses() {
     });
     if (!entry.uses.empty()) log_.append_entry(to_shard(rank), std::move(entry));
   }
+  // A second start needs the initial states before any commit would send them.
+  if (std::ranges::count(uses, PathUseKind::initial_state, &PathUse::kind) != 0)
+    log_.expedite_entries();
   if (!std::exchange(has_added_records_, true)) {
     for (const Rank rank : replicas.get_local_ranks()) {
       for (const PathUse& use : replicas.get_record(rank).path_uses) add_path_use(use);

@@ -251,6 +251,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
     registers[REG_RAX] = emulate_call(call, user_context);
   } else if (is_application_code()) {
     if (is_recorded_thread) log_state.is_call_replayed = false;
+    track_upcoming_removal(call);
     registers[REG_RAX] = run_application_call(call);
     check_subprocess_paths();
     if (is_child_wait(call))

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 
@@ -183,8 +184,30 @@ int wrap_spawn(pid_t* process_id, const char* path, const posix_spawn_file_actio
 // A program that finds the tracer among its children and awaits it calls this too.
 pid_t wrap_waitpid(pid_t process_id, int* wait_status, int options) {
   const pid_t result = ::waitpid(process_id, wait_status, options);
-  get_subprocess_tracer().end_idle_tracer(/*are_threads_suspended=*/false);
+  const int saved_errno = errno;
+  SubprocessTracer& tracer = get_subprocess_tracer();
+  if (is_traced_after_setup || (is_in_setup() && tracer.is_tracer(process_id)))
+    tracer.end_idle_tracer(/*are_threads_suspended=*/false);
+  if (is_command_tracer(process_id) && is_in_setup()) end_command_trace();
+  errno = saved_errno;
   return result;
+}
+
+// A program that kills all its children must spare the tracer, which ends after the others. The
+// tracer then counts as absent, because the program may await it before it kills the next child.
+int wrap_kill(pid_t process_id, int signal) {
+  static constinit std::atomic<pid_t> killed_tracer_id = 0;
+  if (process_id > 0 && get_subprocess_tracer().is_tracer(process_id)) {
+    if (signal == SIGKILL) {
+      killed_tracer_id = process_id;
+      return 0;
+    }
+    if (signal == 0 && killed_tracer_id == process_id) {
+      errno = ESRCH;
+      return -1;
+    }
+  }
+  return ::kill(process_id, signal);
 }
 
 int wrap_system(const char* command) {
@@ -214,8 +237,9 @@ void trace_setup_subprocesses(bool continues_after_setup) {
                       {"vfork", wrap_vfork},
                       {"popen", wrap_popen},
                       {"posix_spawn", wrap_spawn<false>},
-                      {"posix_spawnp", wrap_spawn<true>}});
-  if (continues_after_setup) redirect_functions({{"waitpid", wrap_waitpid}});
+                      {"posix_spawnp", wrap_spawn<true>},
+                      {"waitpid", wrap_waitpid},
+                      {"kill", wrap_kill}});
 }
 
 void redirect_system_function() {

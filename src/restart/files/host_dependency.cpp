@@ -232,6 +232,29 @@ void end_setup_tracking() {
 
 bool is_in_setup() { return setup_process_id != 0 && get_real_process_id() == setup_process_id; }
 
+void track_upcoming_removal(const Call& call) {
+  if (call.effect != Effect::remove_path || !log_state.options.has_other_hosts ||
+      log_state.is_detached || (is_recorded_thread && is_replaying())) {
+    return;
+  }
+  const PathArguments arguments(call.number, call.arguments);
+  if (arguments.get_paths().empty()) return;
+  const PathArgument& source = arguments.get_paths().front();
+  struct stat status {};
+  // The call also validates the address. The result of an earlier job is no output of this one.
+  if (source.address == 0 ||
+      call_kernel(SYS_newfstatat, source.directory, source.address, &status, AT_SYMLINK_NOFOLLOW) !=
+          0 ||
+      !S_ISREG(status.st_mode) || is_unchanged_since_start(status)) {
+    return;
+  }
+  PathWalk walk(get_real_thread_id(), source.directory,
+                reinterpret_cast<const char*>(source.address), /*follows_link=*/false);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    if (entry->is_target && is_host_local_entry(*entry)) add_removed_file(entry->path);
+  }
+}
+
 void track_host_dependency(const Call& call) {
   if (log_state.is_detached) return;
   // The child may be older than the call filter.

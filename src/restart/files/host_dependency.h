@@ -10,6 +10,8 @@ namespace tidemark {
 bool is_in_setup();
 // Follows each successful call of the application, live or replayed.
 void track_host_dependency(const Call& call);
+// Precedes each call of the program, because a removed file no longer shows its age.
+void track_upcoming_removal(const Call& call);
 // A checkpoint has a mapping of the file at `path`.
 void track_saved_mapping(const char* path);
 // No log shows what a subprocess changes.

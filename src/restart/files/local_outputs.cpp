@@ -79,6 +79,14 @@ bool is_confined_to_host(const std::string& path, const LocalOutput& output) {
          !(output.is_on_earlier_host && is_on_shared_volume(path));
 }
 
+bool is_empty_file(const std::string& path, const LocalOutput& output) {
+  if (output.is_on_earlier_host)
+    return output.copy && output.copy->is_valid() && output.copy->get_size() == 0;
+  struct stat status {};
+  return call_kernel(SYS_lstat, path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
+         status.st_size == 0;
+}
+
 SampleOutput select_sample(const LocalOutputs& outputs) {
   SampleOutput sample;
   if (unknown_outputs.is_set()) sample = {kUnknownOutputPath, are_unknown_outputs_on_earlier_host};
@@ -154,6 +162,15 @@ void remove_local_outputs(std::string_view path) {
     outputs.erase(key);
     // '0' is the character after '/'.
     outputs.erase(outputs.lower_bound(key + '/'), outputs.lower_bound(key + '0'));
+  });
+}
+
+void add_removed_file(std::string_view path) {
+  access_local_outputs([&](const LocalOutputs& outputs) {
+    const std::string key(path);
+    if (outputs.contains(key) || is_disposable_path(key)) return;
+    report_state->uses.add_written_path(key);
+    is_report_due = true;
   });
 }
 
@@ -273,7 +290,12 @@ std::optional<LocalOutputReport> take_local_output_report() {
       if (is_confined_to_host(entry.first, entry.second))
         report_state->uses.add_written_path(entry.first);
     };
-    if (!report_state->sample) std::ranges::for_each(outputs, add_output);
+    if (!report_state->sample) {
+      // The setups of a host's ranks may all have truncated one lock file.
+      for (const auto& entry : outputs) {
+        if (!is_empty_file(entry.first, entry.second)) add_output(entry);
+      }
+    }
     for (const std::string& path : std::exchange(report_state->new_paths, {})) {
       if (const auto entry = outputs.find(path); entry != outputs.end()) add_output(*entry);
     }

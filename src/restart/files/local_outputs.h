@@ -40,6 +40,8 @@ void add_unknown_outputs(std::string_view reason, bool is_on_earlier_host);
 bool has_local_output(std::string_view path);
 // Also removes the outputs below `path`.
 void remove_local_outputs(std::string_view path);
+// The rank removes or renames a file that may be another rank's output, whose copy is then wrong.
+void add_removed_file(std::string_view path);
 // Returns false, and does nothing, unless `source` is an output with a copy.
 bool rename_local_output(const std::string& source, const std::string& target);
 // Returns null if `path` is no output, or has no copy.

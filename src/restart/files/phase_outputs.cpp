@@ -82,9 +82,8 @@ void PhaseTracker::add_subprocess_paths() {
     }
   };
   TracedChanges& changes = get_traced_changes();
-  // The paths of a subprocess that is still running stay there.
-  const bool is_complete =
-      changes.take_changes(has_child_process, add_entry) && changes.visit_changes(add_entry);
+  const bool is_complete = changes.take_changes(has_child_process, add_entry) &&
+                           changes.take_finished_changes(add_entry);
   if (!is_complete || get_subprocess_tracer().find_violation())
     outputs_.emplace(kUnknownOutputPath, host_hash_);
 }

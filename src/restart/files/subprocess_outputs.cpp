@@ -120,6 +120,10 @@ void take_command_changes() {
 
 bool has_command_tracer() { return command_tracer.has_started(); }
 
+bool is_command_tracer(int process_id) {
+  return process_id > 0 && command_tracer.is_tracer(process_id);
+}
+
 void return_command_changes(bool has_open_outputs) {
   if (find_instrumentation()) return;
   collect_subprocess_outputs();

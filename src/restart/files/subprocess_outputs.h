@@ -46,6 +46,7 @@ void record_uncollected_outputs();
 void take_command_changes();
 // Whether the wrappers are still traced, as far as this process knows.
 bool has_command_tracer();
+bool is_command_tracer(int process_id);
 // For one that exits without tdm_init_worker. It passes its outputs on to the rank's process, with
 // its open files if `has_open_outputs`.
 void return_command_changes(bool has_open_outputs);

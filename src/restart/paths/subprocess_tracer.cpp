@@ -105,6 +105,13 @@ std::optional<std::string_view> read_tracee_path(int thread_id, uintptr_t addres
   return std::string_view(path.data(), path.size());
 }
 
+// The tracer would wait for a traced server in such a mount, and that server for the tracer.
+bool is_fuse_mount(int thread_id, long number, const SystemCallArguments& values) {
+  if (number != SYS_mount && number != SYS_fsopen) return false;
+  const auto type = read_tracee_path(thread_id, values[number == SYS_mount ? 2 : 0]);
+  return type && type->starts_with("fuse");
+}
+
 bool is_stop_signal(int signal) {
   return signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
 }
@@ -380,6 +387,7 @@ void SubprocessTracer::serve_requests() {
     }
     if (is_end_requested && thread_id == 0) is_end_requested_ = false;
     if (thread_id <= 0) continue;
+    traced_changes.end_call(static_cast<int>(thread_id));
     if (WIFSTOPPED(wait_status)) handle_stop(static_cast<int>(thread_id), wait_status);
     // One SIGCHLD may stand for several events.
     call_kernel(SYS_kill, tracer_id_.load(), SIGCHLD);
@@ -411,7 +419,11 @@ void SubprocessTracer::handle_stop(int thread_id, int wait_status) {
 void SubprocessTracer::check_call(int thread_id) {
   user_regs_struct registers{};
   if (call_kernel(SYS_ptrace, PTRACE_GETREGS, thread_id, 0, &registers) != 0) return;
-  if (registers.cs != kCodeSegment64) exit_with_violation(FixedMessage("is a 32-bit program"));
+  if (registers.cs != kCodeSegment64) {
+    // ldd runs the 32-bit loader. An exit would discard the changes of all wrappers.
+    if (scope_ == TraceScope::command) return;
+    exit_with_violation(FixedMessage("is a 32-bit program"));
+  }
   const auto number = static_cast<long>(registers.orig_rax);
   // Only the stop before a call has this value, or one after a call that has had no effect.
   if (static_cast<long>(registers.rax) != -ENOSYS) {
@@ -443,7 +455,8 @@ void SubprocessTracer::check_call(int thread_id) {
   // A wrapper may start a container, which usually has the host's files at the same paths.
   const bool needs_other_tracer =
       number == SYS_ptrace || (number == SYS_clone && (values[0] & CLONE_UNTRACED) != 0);
-  if (scope_ == TraceScope::command ? needs_other_tracer : arguments.is_opaque()) {
+  if (scope_ == TraceScope::command ? needs_other_tracer || is_fuse_mount(thread_id, number, values)
+                                    : arguments.is_opaque()) {
     exit_with_violation(FixedMessage("makes system call {}, whose paths are unknown", number));
   }
   for (const PathArgument& argument : arguments.get_paths()) {
@@ -460,6 +473,7 @@ void SubprocessTracer::check_call(int thread_id) {
       exit_with_violation(FixedMessage("executes {:.400}, which has privileges", *path));
     check_path(thread_id, argument.directory, *path, argument.access, argument.follows_link);
     if (!is_change) continue;
+    traced_changes.begin_call(thread_id);
     record_change(thread_id, argument.directory, *path,
                   get_recorded_access(number, values, argument.access), argument.follows_link);
   }

@@ -18,6 +18,9 @@ class TracedChanges {
  public:
   // Precedes a call with `entry` as its target. It neither allocates nor uses thread-local storage.
   void add_entry(const PathEntry& entry, PathAccess access);
+  // The tracer brackets each call that may change a path with these two.
+  void begin_call(int thread_id);
+  void end_call(int thread_id);
   bool is_empty() const { return storage_.size == 0; }
 
   using Visitor = std::function<void(const PathEntry& entry, PathAccess access)>;
@@ -29,6 +32,9 @@ class TracedChanges {
   // traced process may still be inside a call.
   [[nodiscard]] bool take_changes(bool (*may_be_writing)(), const Visitor& visit,
                                   const Visitor& visit_mode = {});
+  // Calls visit_changes() while traced processes may run. Unless a call is in progress, it keeps
+  // only the unchanged files, which a process may still write through a descriptor.
+  [[nodiscard]] bool take_finished_changes(const Visitor& visit);
   // For a process that cannot compare the paths, because they are on another host.
   void clear_entries() { storage_.size = storage_.has_overflowed = 0; }
 
@@ -44,6 +50,9 @@ class TracedChanges {
   };
 
   std::atomic<bool> is_locked_ = false;
+  // The threads that are inside a call. A count above the capacity never decreases.
+  std::array<int, 256> calling_threads_{};
+  std::atomic<size_t> call_count_ = 0;
   // A command that appends to a few files in a loop needs only one entry for each.
   std::array<size_t, 256> recent_hashes_{};
   Storage storage_;
