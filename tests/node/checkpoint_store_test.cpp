@@ -285,6 +285,38 @@ TEST_F(CheckpointStoreTest, CheckpointWithFewInputsTakesOneDescriptor) {
   EXPECT_EQ(read_text(open_files(kNewer).log), "input");
 }
 
+TEST_F(CheckpointStoreTest, ShortLogIsReadWithoutItsDirectory) {
+  store_.open_checkpoint(kShard, kOlder);
+  open_files(kOlder);
+  std::filesystem::remove(directory_);
+  std::string expected(40'000, 'a');
+  store_.store_inputs(kShard, to_bytes(expected));
+  Bytes part;
+  store_.read_part({kShard, kOlder, CheckpointFile::input_log, 7}, 3,
+                   [&](const Bytes& bytes) { part = bytes; });
+  EXPECT_TRUE(read_text(open_files(kOlder).log) == expected);
+  EXPECT_TRUE(std::ranges::equal(part.get_view(), to_bytes("aaa").get_view()));
+  EXPECT_THAT(failed_shards_, testing::IsEmpty());
+
+  // The error shows as soon as the log needs a file, and loses no input.
+  store_.store_inputs(kShard, to_bytes(std::string(40'000, 'b')));
+  expected.append(40'000, 'b');
+  const auto work = asio::make_work_guard(io_context_);
+  io_context_.restart();
+  while (failed_shards_.empty()) io_context_.run_one();
+  EXPECT_TRUE(read_text(open_files(kOlder).log) == expected);
+}
+
+TEST_F(CheckpointStoreTest, ShortLogBecomesThePrefixOfItsFile) {
+  store_.open_checkpoint(kShard, kOlder);
+  std::string expected;
+  for (const char character : {'a', 'b', 'c', 'd'}) {
+    store_.store_inputs(kShard, to_bytes(std::string(25'000, character)));
+    expected.append(25'000, character);
+    EXPECT_TRUE(read_text(open_files(kOlder).log) == expected);
+  }
+}
+
 TEST_F(CheckpointStoreTest, CheckpointsLeaveDescriptorsForTheSearchOfProcesses) {
   constexpr uint32_t kLimit = 200;
   rlimit limit{};

@@ -29,12 +29,30 @@ StoredFile create_stored_file(const std::string& directory) {
 
 // Only the disk thread accesses these.
 struct CheckpointStore::Files {
-  // The log's file is created at its first use, which a pending checkpoint usually does not reach.
+  // A log gets its file at kInputBufferSize, which a pending checkpoint usually does not reach.
   // All ranks of a node may have one at once, and each file takes a descriptor.
   StoredFile& get_file(CheckpointFile file) {
     if (file == CheckpointFile::image) return checkpoint.get_file();
-    if (log.descriptor.get() < 0) log = create_stored_file(directory);
+    if (!has_log_file()) {
+      StoredFile created = create_stored_file(directory);
+      created.write_at(0, Bytes::copy_from(short_log), directory);
+      log = std::move(created);
+      short_log = std::vector<std::byte>();
+    }
     return log;
+  }
+
+  bool has_log_file() const { return log.descriptor.get() >= 0; }
+
+  // A recovery reads logs, so this must not create a file, which the directory may refuse by then.
+  Bytes read_short_log(uint64_t offset, size_t size) const {
+    if (offset + size > short_log.size()) throw std::runtime_error("the input log is incomplete");
+    return Bytes::copy_from(std::span(short_log).subspan(offset, size));
+  }
+
+  Bytes read_at(CheckpointFile file, uint64_t offset, size_t size) {
+    return file == CheckpointFile::image || has_log_file() ? get_file(file).read_at(offset, size)
+                                                           : read_short_log(offset, size);
   }
 
   BaseReader get_base_reader() const {
@@ -52,6 +70,11 @@ struct CheckpointStore::Files {
   // error.
   std::optional<std::string> append_inputs(uint64_t offset, const Bytes& bytes) {
     if (bytes.empty()) return std::nullopt;
+    if (!has_log_file() && offset + bytes.size() < kInputBufferSize) {
+      short_log.resize(offset);
+      short_log.insert(short_log.end(), bytes.data(), bytes.data() + bytes.size());
+      return std::nullopt;
+    }
     try {
       if (unwritten_inputs.empty()) {
         get_file(CheckpointFile::input_log).write_at(offset, bytes, directory);
@@ -66,12 +89,15 @@ struct CheckpointStore::Files {
   }
 
   FileDescriptor open_log() const {
-    if (unwritten_inputs.empty() && log.descriptor.get() >= 0) return log.open_again();
+    if (unwritten_inputs.empty() && has_log_file()) return log.open_again();
     StoredFile copy{create_memory_file("tidemark-input-log", 0)};
-    const uint64_t written_size = unwritten_inputs.empty() ? 0 : unwritten_inputs.begin()->first;
+    const uint64_t written_size =
+        unwritten_inputs.empty() ? short_log.size() : unwritten_inputs.begin()->first;
     for (uint64_t offset = 0; offset < written_size; offset += kInputBufferSize) {
       const size_t size = std::min<uint64_t>(kInputBufferSize, written_size - offset);
-      copy.write_at(offset, log.read_cached(offset, size), "memory");
+      copy.write_at(offset,
+                    has_log_file() ? log.read_cached(offset, size) : read_short_log(offset, size),
+                    "memory");
     }
     for (const auto& [offset, bytes] : unwritten_inputs) copy.write_at(offset, bytes, "memory");
     return copy.open_again();
@@ -83,6 +109,8 @@ struct CheckpointStore::Files {
   // It exists once a newer checkpoint has used this one as its base.
   std::optional<FileDeltaEncoder> encoder;
   StoredFile log;
+  // The contents of the log until it has a file.
+  std::vector<std::byte> short_log;
   // The end of the log, by offset.
   std::map<uint64_t, Bytes> unwritten_inputs;
   std::string error;
@@ -258,8 +286,7 @@ void CheckpointStore::read_part(const PartAddress& address, size_t size,
             extends_base
                 ? std::clamp(base.size, address.offset, address.offset + size) - address.offset
                 : 0);
-        *part =
-            files.get_file(address.file).read_at(address.offset + shared_size, size - shared_size);
+        *part = files.read_at(address.file, address.offset + shared_size, size - shared_size);
         if (extends_base) *part = encode_value(FileDelta{{{*part}}, shared_size});
         if (extends_base || !base.files) return;
         std::optional<FileDeltaEncoder>& encoder = base.files->encoder;
@@ -335,11 +362,15 @@ void CheckpointStore::store_inputs(ShardId shard, const Bytes& bytes) {
   if (!check_size(shard)) entry->second.input_bytes_since_error += bytes.size();
   if (entry->second.input_bytes_since_error > options_.max_memory_bytes) return drop_inputs(shard);
   const Clock::time_point now = Clock::now();
+  // A failure to create a log's file must show now, and not in a recovery that flushes the buffer.
+  bool needs_log_file = false;
   for (auto& [checkpoint, stored] : entry->second.checkpoints) {
+    needs_log_file |=
+        stored.log_size < kInputBufferSize && stored.log_size + bytes.size() >= kInputBufferSize;
     stored.log_size += bytes.size();
     stored.longest_input_gap = std::max(stored.longest_input_gap, now - stored.last_commit_time);
   }
-  if (bytes.size() >= kInputBufferSize) return write_inputs(shard, bytes);
+  if (needs_log_file || bytes.size() >= kInputBufferSize) return write_inputs(shard, bytes);
   std::vector<std::byte>& buffer = entry->second.buffered_inputs;
   buffer.insert(buffer.end(), bytes.data(), bytes.data() + bytes.size());
   if (buffer.size() >= kInputBufferSize) write_inputs(shard, {});
