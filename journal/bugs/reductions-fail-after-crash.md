@@ -14,5 +14,6 @@ recovery repeats it. The root, and a node with a lower limit, warn once if the r
 **Cost.** After the failure the node can exceed its limit, with a warning, as at 98936ca6: it used 246 of 240 MiB. In a cgroup it would be killed.
 
 **Limit, from reading.** A barrier whose arrays were discarded can have values for a rank that reads them only after a recovery. A new root with less memory sees the whole total for the first time.
+[A later fix](root-crash-discards-reductions.md) addresses both, and replaces the rule above.
 
 **Test.** The finding. The tester's script passed at any warning; this one requires the warning and the job's success.

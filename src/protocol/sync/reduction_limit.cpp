@@ -31,8 +31,8 @@ void merge_within_memory_limit(Contributions& total, const Contributions& part,
   uint64_t rank_count = 0;
   uint64_t stored_bytes = 0;
   for (const Rank rank : replicas.get_local_ranks()) {
+    if (node.configuration->epoch != Epoch{1}) break;
     const ShardPlacement& placement = node.configuration->get_placement(to_shard(rank));
-    if (placement.incarnation != 0) continue;
     ++rank_count;
     const auto& contributions = replicas.get_record(rank).contributions;
     // The backups of the rank's own shard stand for those that this node holds for others.

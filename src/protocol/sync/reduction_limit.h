@@ -11,8 +11,8 @@ uint64_t estimate_reduction_bytes(uint64_t result_bytes, uint64_t stored_bytes,
 
 // Adds `part` to `total`, the contributions to `barrier_number` in this node's subtree. Discards
 // the arrays of `total` if the node and its workers have no memory for them and their results.
-// Only the ranks that have run here since the job's start count, so that no failure or move makes
-// a node discard what it has accepted before.
+// The node's ranks count only in the first epoch. A later one can give it other ranks and a larger
+// subtree, so the bound is then the part that the first root has checked whatever its ranks were.
 void merge_within_memory_limit(Contributions& total, const Contributions& part,
                                uint64_t barrier_number, const NodeEnvironment& node,
                                const ReplicaSet& replicas);
