@@ -18,7 +18,7 @@ in-sync backups outgrow the limit (case 3). The eviction takes the usual suspens
 Nor may every node refuse: in a job of equal nodes the others have no more room, and the refusal rests on a forecast.
 
 **Cost.** A refusal repeats the epoch's copies. In case 1 the job runs with two copies, and the spare joins and is evicted again at growing intervals.
-Only the proposer remembers which nodes have refused, so no format changes. If they leave too few machines, the job ends with the last refusal's message.
+Only the proposer remembers which nodes have refused, so no format changes. If they leave too few machines, [the nodes must accept the copies](larger-first-node-ends-recovery.md).
 
 **Limit.** A small node that formed the job, or whose ranks do not fit, still ends it.
 

@@ -185,7 +185,12 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     if (cluster_.options_.is_restartable && configuration->get_primary(ShardId{0}) == self_.node) {
       schedule_action(10ms, [](Node& node) { node.machine_.report_worker_mode(true); });
     }
-    if (cluster_.refuses_copies(*configuration, self_.node)) {
+    if (!refused_shards_.empty() && !has_missing_copies(cluster_.options_.layout, *configuration))
+      refused_shards_.clear();
+    is_refusing_ = cluster_.refuses_copies(*configuration, self_.node,
+                                           configuration->shards == refused_shards_);
+    if (is_refusing_) {
+      refused_shards_ = configuration->shards;
       schedule_action(1ms, [epoch = configuration->epoch](Node& node) {
         node.machine_.refuse_copies(epoch, "the node lacks the memory");
       });
@@ -335,11 +340,11 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       if (!configuration.moving_ranks.empty() && !node.cluster_.options_.are_moves_completed)
         return;
       for (const Member& member : configuration.members) {
-        if (node.cluster_.refuses_copies(configuration, member.node)) return;
         const Node* peer = node.find_node(member);
         if (peer == nullptr || !peer->configuration_ || peer->configuration_->epoch != epoch) {
           return node.schedule_copy_completion(epoch);
         }
+        if (peer->is_refusing_) return;
       }
       const ClusterOptions& options = node.cluster_.options_;
       node.machine_.report_copies_complete(
@@ -358,6 +363,8 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
   Duration resume_time_{};
   Duration unreported_pause_{};
   std::shared_ptr<const Configuration> configuration_;
+  bool is_refusing_ = false;
+  std::vector<ShardPlacement> refused_shards_;
   std::vector<NodeId> store_members_;
   std::map<Member, Outbox> outboxes_;
   std::set<Member> contacts_;
@@ -525,12 +532,14 @@ bool Cluster::has_lease(uint32_t index) const {
   return false;
 }
 
-bool Cluster::refuses_copies(const Configuration& configuration, NodeId node) const {
+bool Cluster::refuses_copies(const Configuration& configuration, NodeId node,
+                             bool has_refused_placement) const {
   if (!options_.small_nodes.contains(to_index(node))) return false;
   const uint64_t shard_count =
       count_loads(options_.layout, configuration)[to_index(node)].shard_count;
   return (options_.small_node_shard_count == 0 || shard_count > options_.small_node_shard_count) &&
-         can_refuse_copies(options_.layout, configuration, node, /*has_low_limit=*/true);
+         can_refuse_copies(options_.layout, configuration, node,
+                           options_.have_small_nodes_low_limits, has_refused_placement);
 }
 
 void Cluster::verify_fencing(const JobRecord& record) const {

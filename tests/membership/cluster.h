@@ -29,6 +29,8 @@ struct ClusterOptions {
   std::set<uint32_t> small_nodes;
   // Unless it is 0, they accept up to this many shards.
   uint64_t small_node_shard_count = 0;
+  // Their argument `has_low_limit` of can_refuse_copies().
+  bool have_small_nodes_low_limits = true;
 };
 
 enum class StoreState { available, failing, hung, delaying_swaps, restoring };
@@ -144,7 +146,8 @@ class Cluster {
   void start_incarnation(uint32_t index, unsigned eviction_count,
                          NetworkFault network_fault = NetworkFault::none);
   StoreResult execute_store_call(const std::shared_ptr<const JobRecord>& proposal);
-  bool refuses_copies(const Configuration& configuration, NodeId node) const;
+  bool refuses_copies(const Configuration& configuration, NodeId node,
+                      bool has_refused_placement) const;
   // Checks the leases of the nodes that `record` lacks.
   void verify_fencing(const JobRecord& record) const;
 

@@ -144,10 +144,12 @@ TEST(Drain, TargetWithoutMemoryCancelsIt) {
 }
 
 TEST(Drain, SpareWithoutMemoryGetsNoReplicaAfterACrash) {
-  for (uint64_t seed = 0; seed < 40; ++seed) {
-    SCOPED_TRACE(seed);
+  for (uint64_t index = 0; index < 80; ++index) {
+    SCOPED_TRACE(index);
+    const uint64_t seed = index / 2;
     auto options = create_options(create_layout(5, 8, 2, 1, seed % 2 == 0 ? UINT32_MAX : 1), seed);
     options.small_nodes = {4};
+    options.have_small_nodes_low_limits = index % 2 == 0;
     Cluster cluster(options);
     cluster.start_job();
     seed / 2 % 2 == 0 ? cluster.kill_node(seed / 4 % 4) : cluster.destroy_node(seed / 4 % 4);
@@ -205,6 +207,27 @@ TEST(Drain, OtherNodesGetTheCopiesThatASmallNodeRefuses) {
     });
   }
   EXPECT_GT(redirection_count, 20);
+}
+
+TEST(Drain, SmallNodesAcceptTheCopiesThatNoOtherNodeCanTake) {
+  size_t repetition_count = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    const uint32_t node_count = 5 + seed % 4;
+    auto options =
+        create_options(create_layout(node_count, 3 * node_count, 2 + seed / 4 % 2), seed);
+    for (uint32_t node = 1; node < node_count; ++node) options.small_nodes.insert(node);
+    Cluster cluster(options);
+    cluster.start_job();
+    cluster.kill_node(seed / 8);
+    cluster.run_for(60s);
+    EXPECT_EQ(cluster.get_configuration().state, JobState::active);
+    EXPECT_FALSE(has_missing_copies(options.layout, cluster.get_configuration()));
+    repetition_count += std::ranges::any_of(cluster.get_warnings(), [](const std::string& text) {
+      return text.find("all nodes get the missing copies") != std::string::npos;
+    });
+  }
+  EXPECT_GT(repetition_count, 20);
 }
 
 // Two nodes would need the memory for 8 replicas each.

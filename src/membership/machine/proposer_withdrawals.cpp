@@ -121,13 +121,18 @@ JobRecord Proposer::plan_refusal(NodeId node, const std::string& reason) {
   std::optional<Configuration> next = are_copies_required
                                           ? plan_redirected_copies(layout, current, full_nodes_)
                                           : plan_cancelled_copies(current);
-  if (!next) return plan_end({1, reason + ", and no other machine can take them"});
+  // A refusal rests on a forecast. Nodes accept a placement that is repeated; see
+  // can_refuse_copies().
+  const bool is_redirected = next.has_value();
+  if (!is_redirected) next = plan_redirected_copies(layout, current, {}).value();
   JobRecord record = view_.create_successor(std::move(*next));
   record.configuration.is_degraded = current.is_degraded;
   record.configuration.reason = reason;
   record.has_failed_link = view_.record->has_failed_link;
   if (are_copies_required) {
-    record.configuration.reason += "; other nodes get the missing copies";
+    record.configuration.reason +=
+        is_redirected ? "; other nodes get the missing copies"
+                      : "; too few other machines remain, so all nodes get the missing copies";
     record.could_move_ranks = false;
   } else {
     record_cancellation(record, reason);

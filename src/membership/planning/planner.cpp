@@ -209,10 +209,11 @@ RefusalRemedy select_refusal_remedy(const JobLayout& layout, const Configuration
 }
 
 bool can_refuse_copies(const JobLayout& layout, const Configuration& configuration, NodeId node,
-                       bool has_low_limit) {
+                       bool has_low_limit, bool has_refused_placement) {
   if (!has_replica(configuration, {node, /*is_in_sync=*/false})) return false;
   const RefusalRemedy remedy = select_refusal_remedy(layout, configuration, node);
   if (remedy == RefusalRemedy::none) return false;
+  if (remedy == RefusalRemedy::redirect_copies && has_refused_placement) return false;
   return has_low_limit || remedy == RefusalRemedy::cancel_copies ||
          (!has_replica(configuration, {node, /*is_in_sync=*/true}) &&
           can_hold_all_copies(layout, configuration, {node}));

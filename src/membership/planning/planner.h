@@ -68,9 +68,10 @@ RefusalRemedy select_refusal_remedy(const JobLayout& layout, const Configuration
 
 // Whether the job can do without the joining replicas on `node`, of which there is at least one.
 // Unless it `has_low_limit`, the other members have no more memory, so a node with in-sync replicas
-// must accept the copies that a shard lacks.
+// must accept the copies that a shard lacks. So must a node that `has_refused_placement` before:
+// the proposer repeats a placement only if it cannot redirect the copies.
 bool can_refuse_copies(const JobLayout& layout, const Configuration& configuration, NodeId node,
-                       bool has_low_limit);
+                       bool has_low_limit, bool has_refused_placement);
 
 // The successor of `current` that has neither joining replicas nor moving ranks.
 Configuration plan_cancelled_copies(const Configuration& current);

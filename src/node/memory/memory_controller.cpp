@@ -81,7 +81,11 @@ void MemoryController::handle_configuration(const Configuration& configuration) 
   can_leave_ = has_low_limit_ && select_refusal_remedy(options_.layout, configuration,
                                                        options_.node) == RefusalRemedy::evict_node;
   is_leaving_ = false;
-  if (can_refuse_copies(options_.layout, configuration, options_.node, has_low_limit_)) {
+  if (!refused_shards_.empty() && !has_missing_copies(options_.layout, configuration))
+    refused_shards_.clear();
+  if (can_refuse_copies(options_.layout, configuration, options_.node, has_low_limit_,
+                        configuration.shards == refused_shards_)) {
+    refusable_shards_ = configuration.shards;
     copy_state_ = CopyState::refusable;
   } else if (copy_state_ != CopyState::required) {
     copy_state_ = copy_state_ == CopyState::refusable ? CopyState::required : CopyState::discarding;
@@ -188,6 +192,7 @@ void MemoryController::refuse_excess_copies(MemoryDecision& decision) {
   decision.failure_reason.reset();
   if (copy_state_ != CopyState::refusable || !decision.is_overload_expected) return;
   copy_state_ = CopyState::refused;
+  refused_shards_ = refusable_shards_;
   copy_refusal_ = fmt::format(
       "node {} lacks the memory for the replicas of {} shards: its limit is {} MiB "
       "(--memory-limit, "

@@ -108,6 +108,10 @@ class MemoryController {
   // PoolLimits::hard_bytes before the refusable replicas.
   uint64_t earlier_hard_bytes_ = 0;
   std::optional<std::string> copy_refusal_;
+  // The placement of the last epoch with refusable copies, and the last one that the node has
+  // refused since a shard has been lacking a copy.
+  std::vector<ShardPlacement> refusable_shards_;
+  std::vector<ShardPlacement> refused_shards_;
   // The latest samples of MemoryState::untracked_child_bytes.
   std::array<uint64_t, 8> child_samples_{};
   size_t sample_count_ = 0;
