@@ -20,6 +20,7 @@ std::vector<std::byte> take_records() { return {}; }
 void announce_fork() {}
 void finish_fork() {}
 void trace_command() {}
+bool is_subprocess_of_rank() { return false; }
 void trace_setup_subprocesses(bool) {}
 void begin_phase_tracking() {}
 void continue_phase_tracking(PhaseOutputs) {}

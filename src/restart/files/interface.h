@@ -17,6 +17,8 @@ namespace tidemark {
 // descendants, are traced until one of them calls end_setup_tracking(), except for a process
 // after its begin_setup_tracking().
 void trace_command();
+// Whether the caller is a traced subprocess of a process that has called end_setup_tracking().
+bool is_subprocess_of_rank();
 // These enclose the program's code before install_call_filter(), for find_host_dependency().
 // `has_earlier_code` means that code has already run which no restart runs again.
 void begin_setup_tracking(bool has_earlier_code);

@@ -84,7 +84,8 @@ void PhaseTracker::add_subprocess_paths() {
   TracedChanges& changes = get_traced_changes();
   const bool is_complete = changes.take_changes(has_child_process, add_entry) &&
                            changes.take_finished_changes(add_entry);
-  if (!is_complete || get_subprocess_tracer().find_violation())
+  const SubprocessTracer& tracer = get_subprocess_tracer();
+  if (!is_complete || tracer.find_violation() || tracer.has_untraced_subprocess())
     outputs_.emplace(kUnknownOutputPath, host_hash_);
 }
 

@@ -59,6 +59,8 @@ OutputChanges collect_subprocess_outputs() {
   const bool is_complete =
       get_traced_changes().take_changes(has_child_process, add_change, add_mode_change);
   if (!is_complete) result.gap_reason = "changes too many paths";
+  if (get_subprocess_tracer().has_untraced_subprocess())
+    result.gap_reason = "has loaded the library before tdm_init_worker";
   if (const auto violation = get_subprocess_tracer().find_violation())
     result.gap_reason = violation->get_text();
   apply_output_changes(result, /*is_omitted=*/false);
@@ -112,6 +114,8 @@ void trace_command() {
            FixedMessage("{}", get_subprocess_tracer().get_process_id()).get_text(), 1);
   get_subprocess_tracer().attach_calling_thread();
 }
+
+bool is_subprocess_of_rank() { return is_traced_by_rank(); }
 
 void take_command_changes() {
   const char* const tracer_id = std::getenv(kCommandTracerVariable);

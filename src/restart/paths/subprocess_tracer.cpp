@@ -29,6 +29,8 @@ constexpr long kAttachedResult = -EISCONN;
 constexpr long kEndQuery = kAttachQuery + 1;
 // With this one, the tracer records the path in the second argument as changed.
 constexpr long kChangeQuery = kAttachQuery + 2;
+// Only the tracer of a process that has finished its setup answers this one by kAttachedResult.
+constexpr long kRankQuery = kAttachQuery + 3;
 constexpr timespec kPollInterval{0, 100'000};
 
 constexpr long kTraceOptions = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
@@ -215,6 +217,8 @@ void send_changes(int thread_id, uintptr_t address) {
 
 TracedChanges& get_traced_changes() { return traced_changes; }
 
+bool is_traced_by_rank() { return call_kernel(SYS_getppid, kRankQuery) == kAttachedResult; }
+
 void SubprocessTracer::start_tracer(const PathClassifier* classifier, TraceScope scope) {
   classifier_ = classifier;
   // The tracer keeps this mask. A handler on this thread would wait forever below.
@@ -314,6 +318,7 @@ void SubprocessTracer::end_command_trace() {
 }
 
 void SubprocessTracer::detach_calling_thread() {
+  has_finished_setup_ = true;
   if (tracer_id_ <= 0) return;
   call_kernel(SYS_getppid, kEndQuery, nullptr);
   // The setup has forked, and its child continues as the rank.
@@ -343,6 +348,7 @@ std::optional<FixedMessage> SubprocessTracer::find_violation() const {
 
 void SubprocessTracer::reset_state() {
   is_requested_ = has_violation_ = is_ending_ = is_end_requested_ = false;
+  has_untraced_subprocess_ = false;
   tracer_id_ = attached_id_ = expected_process_count_ = 0;
 }
 
@@ -427,7 +433,9 @@ void SubprocessTracer::check_call(int thread_id) {
   const auto number = static_cast<long>(registers.orig_rax);
   // Only the stop before a call has this value, or one after a call that has had no effect.
   if (static_cast<long>(registers.rax) != -ENOSYS) {
-    if (number != SYS_getppid || registers.rdi != kAttachQuery) return;
+    const bool is_answered =
+        registers.rdi == kAttachQuery || (registers.rdi == kRankQuery && has_finished_setup_);
+    if (number != SYS_getppid || !is_answered) return;
     registers.rax = kAttachedResult;
     call_kernel(SYS_ptrace, PTRACE_SETREGS, thread_id, 0, &registers);
     return;
@@ -441,6 +449,7 @@ void SubprocessTracer::check_call(int thread_id) {
       send_changes(thread_id, registers.rsi);
       if (registers.rdx == 0) call_kernel(SYS_exit, 0);
     }
+    if (call_kernel(SYS_tgkill, parent_id_, thread_id, 0) != 0) has_untraced_subprocess_ = true;
     call_kernel(SYS_ptrace, PTRACE_DETACH, thread_id, 0, 0);
     return;
   }

@@ -23,6 +23,9 @@ enum class TraceScope : uint8_t {
 // Where the tracer records changes.
 TracedChanges& get_traced_changes();
 
+// Whether the caller's tracer belongs to a process that has finished its setup.
+bool is_traced_by_rank();
+
 // Its methods are async-signal-safe.
 class SubprocessTracer {
  public:
@@ -52,6 +55,9 @@ class SubprocessTracer {
   bool is_tracer(int process_id) const { return process_id == tracer_id_; }
   // Returns what a subprocess has done outside the classes of paths, or why that is unknown.
   std::optional<FixedMessage> find_violation() const;
+  // A subprocess that loads the library during the setup leaves the trace, because it may become
+  // the rank. Its outputs are unknown.
+  bool has_untraced_subprocess() const { return has_untraced_subprocess_; }
   bool has_started() const { return tracer_id_ != 0; }
   // In a restored process, which has no tracer.
   void reset_state();
@@ -81,6 +87,8 @@ class SubprocessTracer {
   std::atomic<bool> is_ending_ = false;
   // That thread waits until the tracer clears it, or exits.
   std::atomic<bool> is_end_requested_ = false;
+  std::atomic<bool> has_finished_setup_ = false;
+  std::atomic<bool> has_untraced_subprocess_ = false;
   std::atomic<bool> has_violation_ = false;
   FixedMessage violation_;
 };
