@@ -22,3 +22,8 @@ A file that one rank removes and another writes again is now unverified after th
 A process's first report now omits empty files. Any later write or truncation is reported as before.
 
 **Tests.** `copies_of_shared_local_output_are_partial` and `second_writer_makes_copy_partial`.
+
+The tester of the last fixes (a model) found two more ways in which a removed output returned with status 0.
+
+- `removed_empty_setup_file_returns`: a rank's first report omits empty files, and its removal of its own output was not reported either. It now is, if that file is empty.
+- `removal_by_later_rank_is_unseen` is open, and no fix was tried. A rank takes a file from before its own start for an earlier job's. Comparing with the node's start should close it.

@@ -19,3 +19,5 @@ The tester of files (a model) found two more forms.
   Another `waitpid` must not end the command's tracer, because the caller may be a driver whose later child becomes the rank.
 - `killed_tracer_makes_loss_unverified`: `SIGKILL` for all children killed the tracer. A wrapper of `kill` drops that signal. It then answers signal 0 with `ESRCH`,
   because psutil polls so for a process that `waitpid` does not report. A signal from another process still kills the tracer.
+  **That wrapper is removed again, and the finding is open.** The tester of the last fixes (a model) showed two hangs without a fault: after `SIGSTOP` and `SIGKILL` the tracer stayed stopped (`suspended_tracer_blocks_wait`),
+  and a spared tracer with a live grandchild never ended (`spared_tracer_blocks_wait_for_children`). Those are worse than an unverified result after a host's loss.

@@ -5,7 +5,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 
@@ -193,23 +192,6 @@ pid_t wrap_waitpid(pid_t process_id, int* wait_status, int options) {
   return result;
 }
 
-// A program that kills all its children must spare the tracer, which ends after the others. The
-// tracer then counts as absent, because the program may await it before it kills the next child.
-int wrap_kill(pid_t process_id, int signal) {
-  static constinit std::atomic<pid_t> killed_tracer_id = 0;
-  if (process_id > 0 && get_subprocess_tracer().is_tracer(process_id)) {
-    if (signal == SIGKILL) {
-      killed_tracer_id = process_id;
-      return 0;
-    }
-    if (signal == 0 && killed_tracer_id == process_id) {
-      errno = ESRCH;
-      return -1;
-    }
-  }
-  return ::kill(process_id, signal);
-}
-
 int wrap_system(const char* command) {
   if (command != nullptr) prepare_setup_subprocess();
   if (command == nullptr || !is_application_code() || !is_recorded_thread || !is_log_active() ||
@@ -238,8 +220,7 @@ void trace_setup_subprocesses(bool continues_after_setup) {
                       {"popen", wrap_popen},
                       {"posix_spawn", wrap_spawn<false>},
                       {"posix_spawnp", wrap_spawn<true>},
-                      {"waitpid", wrap_waitpid},
-                      {"kill", wrap_kill}});
+                      {"waitpid", wrap_waitpid}});
 }
 
 void redirect_system_function() {

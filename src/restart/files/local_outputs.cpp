@@ -168,7 +168,10 @@ void remove_local_outputs(std::string_view path) {
 void add_removed_file(std::string_view path) {
   access_local_outputs([&](const LocalOutputs& outputs) {
     const std::string key(path);
-    if (outputs.contains(key) || is_disposable_path(key)) return;
+    // The rank has reported its own output already, unless that is empty.
+    const auto entry = outputs.find(key);
+    if ((entry != outputs.end() && !is_empty_file(key, entry->second)) || is_disposable_path(key))
+      return;
     report_state->uses.add_written_path(key);
     is_report_due = true;
   });
