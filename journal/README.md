@@ -130,6 +130,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [global-lock](measurements/global-lock.md) | The same for a global lock, columns, snapshots and a lost machine, against 98936ca6 |
 | | [three-versions](measurements/three-versions.md) | The flood benchmark of three commits on one machine, beside `halo` |
 | | [failures-at-full-size](measurements/failures-at-full-size.md) | Large reads, repartitions and reductions through a lost machine at 48 GB, and two jobs on 500 machines |
+| | [last-history-check](measurements/last-history-check.md) | Recorded histories under faults, drains and resumes, checked against the promises |
 | | [final-figures](measurements/final-figures.md) | The runs behind the manual's figures, and one lock on 1,000 nodes |
 | | [thousand-machines](measurements/thousand-machines.md) | Weak scaling and two faults on 1,000 machines |
 | | [earlier-performance](measurements/earlier-performance.md) | The flood benchmark with diffs and shadows, its targets and misses |
